@@ -1,4 +1,4 @@
-//! Takes unary gRPC over HTTP/2, from a client in any language, and forwards it to services that
+//! Takes gRPC over HTTP/2, from a client in any language, and forwards it to services that
 //! run on oncue. It never decodes a message, so it needs no `.proto` file.
 //!
 //! `oncue grpc-gateway` runs it, and `docs/grpc.md` says how.
@@ -13,6 +13,7 @@ mod memory;
 mod metrics;
 mod page;
 mod reader;
+mod stream;
 mod tables;
 mod unfinished;
 mod unread;
@@ -31,12 +32,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use oncue_operate::Acceptor;
 pub use oncue_operate::Tls;
 use oncue_tonic::Channel;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 
 use self::memory::Memory;
 use self::metrics::Counts;
@@ -75,7 +76,7 @@ struct Shared {
     channel: Channel,
     /// `None` if it takes no pages.
     caches: Option<Caches>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Acceptor>,
     limits: Limits,
     memory: Arc<Memory>,
     waits: Arc<Waits>,

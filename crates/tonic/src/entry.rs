@@ -13,6 +13,7 @@ use tonic::metadata::MetadataMap;
 
 use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
+use crate::schema::Kind;
 use crate::{Channel, WholeBody, locate, status, timeout, trace};
 
 /// A unary call.
@@ -65,7 +66,10 @@ impl Channel {
         Entry { path, place, mut headers, body }: Entry<'_>,
     ) -> Result<Entered, Status> {
         let (trace, hosts) = (trace::take_from(&mut headers), &self.inner.hosts);
-        let (service, method, _) = self.inner.method(path)?;
+        let (service, method, kind) = self.inner.method(path)?;
+        if kind.is_some_and(Kind::streams) {
+            return Err(status::not_unary(path));
+        }
         let metadata = MetadataMap::from_headers(headers);
         let shard = match place {
             Place::AsInMetadata => hosts.locate(service, locate::key_of(&metadata)?.as_deref()),

@@ -5,21 +5,18 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use oncue::{Buffer, Outcome, RawMethod, Sink, Time};
 use oncue_store::Reading;
-use oncue_store::link::TICK;
+use oncue_store::link::{QUESTION_TIME, TICK};
 use oncue_store::wire::{Again, GetRequest, GetResponse, NO_RANK, Place};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::once::once;
 use super::open_attempts::Replica;
+use super::pause;
 use super::routes::Routes;
 use crate::wire::join;
-
-/// A question is asked again at each tick, so few are ever open.
-const QUESTION_TIME: Duration = Duration::from_millis(6);
 
 impl Routes {
     /// Makes exactly one attempt, on one replica.
@@ -38,6 +35,20 @@ impl Routes {
         if needs_timer {
             self.set_timer();
         }
+    }
+
+    /// Returns a token for an attempt. If that is still held after a pause, a follower is asked
+    /// at once. A caller that reads in a cell does not know which leaders have died, and the
+    /// transport would wait as long as a slow write may take.
+    pub(super) fn expect_prompt_answer(self: &Arc<Self>, replica: Replica) -> Arc<()> {
+        let (token, routes) = (Arc::new(()), Arc::clone(self));
+        let held = Arc::downgrade(&token);
+        pause::then(&self.client, move || {
+            if held.strong_count() > 0 {
+                routes.ask_who_leads(replica, move || held.strong_count() > 0);
+            }
+        });
+        token
     }
 
     fn set_timer(self: &Arc<Self>) {
@@ -61,13 +72,17 @@ impl Routes {
         replicas.dedup();
         for (shard, rank) in replicas {
             if self.to_replica(shard, rank).is_some_and(|route| route.is_silent()) {
-                self.ask_who_leads((shard, rank));
+                self.ask_who_leads((shard, rank), || true);
             }
         }
     }
 
     /// The answer to a read that only checks a position names the leader.
-    fn ask_who_leads(self: &Arc<Self>, silent @ (shard, rank): Replica) {
+    fn ask_who_leads(
+        self: &Arc<Self>,
+        silent @ (shard, rank): Replica,
+        is_unanswered: impl FnOnce() -> bool + Send + 'static,
+    ) {
         let (other, deadline) = (self.next_rank(shard, rank), oncue::now() + QUESTION_TIME);
         let (header, _) = self.read_header(shard, deadline, &Reading::default());
         let header = GetRequest { only_checks: 1, ..header };
@@ -75,7 +90,7 @@ impl Routes {
             (self.cache.methods.get, join(&[header.as_bytes(), Place::default().as_bytes()]));
         let routes = Arc::clone(self);
         let hear = move |outcome| {
-            if named_leader(outcome).is_some_and(|leader| leader != rank) {
+            if named_leader(outcome).is_some_and(|leader| leader != rank) && is_unanswered() {
                 routes.give_up_on(silent);
             }
         };

@@ -18,7 +18,7 @@ impl Shared {
     /// Leaves the end of a job for the lane's next step. A job counts toward its caller's share of
     /// memory until then, so this may not be lost.
     pub(super) fn post_end(&self, lane: usize, end: JobEnd) {
-        self.lanes[lane].server.insist(crate::dialer::thread_stripe(), end);
+        self.lanes[lane].server.insist(oncue_sync::thread_stripe(), end);
     }
 
     /// Gives a request its first turn, on `core`. A guest also says when its handler began.
@@ -173,8 +173,10 @@ impl Core<'_> {
             Request { payload, is_traced, arrived_at, deadline, priority, cancellation, caller };
         let order = Order { method, is_write, start_by, request };
         let (started, at) = match &shared.slots[service] {
-            Some(slots) => shared.start_in_slot(slots, self.index, target, order),
-            None => shared.start(self.index, target, order),
+            Some(slots) if !shared.scheduler.carries_streams(target.method) => {
+                shared.start_in_slot(slots, self.index, target, order)
+            }
+            _ => shared.start(self.index, target, order),
         };
         if !is_write && matches!(started, Started::Later(_)) && shared.guests[service].is_some() {
             self.network.ends.push(JobEnd::Waits(handle));

@@ -20,14 +20,20 @@ use crate::Time;
 /// How often a host has its [`Watch`]es look, while any wants to.
 pub const TICK: Duration = Duration::from_millis(2);
 
+/// A client whose leader is silent asks a follower at each tick who leads, and gives the question
+/// this long, so few are ever open.
+pub const QUESTION_TIME: Duration = Duration::from_millis(6);
+
 /// A server with many peers pulses less often, so that it sends at most one in this time.
 const TIME_A_PULSE: Duration = Duration::from_micros(125);
 /// Pulses go on for this long after a client's write. A silence that outlasts the promise was an
 /// outage, and says nothing of the usual delays.
 const LINGER: Duration = Duration::from_millis(200);
-/// With this much, a report would come no sooner than the replicas' own timers. A peer that has not
-/// been watched lately starts here, since the load that ends its rest may be a flood.
+/// With this much, a report would come no sooner than the replicas' own timers.
 const LATENESS_MAX: Duration = Duration::from_millis(30);
+/// A peer is allowed all of that for so long after a rest, since the load that ends one may be a
+/// flood, and after an overload. By then its real delays have been seen.
+const WARY_TIME: Duration = Duration::from_millis(500);
 const LATENESS_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A silence is reported once it is this many times as late as any recent one.
 const LATENESS_FACTOR: u32 = 3;
@@ -93,6 +99,7 @@ pub struct Health {
     heard_at: SharedTime,
     /// The longest silence that has ended since the watch last looked.
     longest_silence: SharedTime,
+    trip: SharedTime,
     is_overloaded: AtomicBool,
     is_peer_overloaded: AtomicBool,
 }
@@ -114,6 +121,15 @@ impl Health {
         if self.own_promise_ends_at.get() + TICK < now + LINGER {
             self.own_promise_ends_at.replace(now + LINGER);
         }
+    }
+
+    pub(super) fn set_trip(&self, trip: Duration) {
+        self.trip.replace(trip);
+    }
+
+    /// What the quickest of the link's latest calls took: one round trip, or two with a grant.
+    pub fn trip(&self) -> Duration {
+        self.trip.get()
     }
 
     pub(super) fn note_sent(&self, now: Time) {
@@ -184,6 +200,7 @@ impl Overload {
 pub struct Watch {
     /// By how much the peer has lately been later than it promised.
     lateness: Duration,
+    wary_until: Time,
     wrong_reports: f32,
     /// When it last looked while the peer's promise ran.
     looked_at: Option<Time>,
@@ -214,10 +231,11 @@ impl Watch {
         }
         self.learn(health.longest_silence.replace(Duration::ZERO), gap, now);
         if health.is_overloaded.load(Relaxed) || health.is_peer_overloaded.load(Relaxed) {
-            self.lateness = LATENESS_MAX;
+            self.wary_until = now + WARY_TIME;
         }
+        let lateness = if now < self.wary_until { LATENESS_MAX } else { self.lateness };
         let doublings = (self.wrong_reports.ceil() as u32).saturating_sub(1);
-        let patience = (2 * gap + TICK + LATENESS_FACTOR * self.lateness) * (1 << doublings);
+        let patience = (2 * gap + TICK + LATENESS_FACTOR * lateness) * (1 << doublings);
         let silent_at = (heard_at + patience).max(self.awake_since + gap);
         if now < silent_at {
             return Finding::SilentAt(silent_at);
@@ -237,10 +255,10 @@ impl Watch {
         if was_wrong {
             self.wrong_reports = WRONG_REPORTS_MAX.min(self.wrong_reports + 1.0);
         }
-        let faded = match since < LATENESS_HALF_LIFE {
-            true => self.lateness.mul_f32(0.5_f32.powf(since.div_duration_f32(LATENESS_HALF_LIFE))),
-            false => LATENESS_MAX,
-        };
+        if since >= LATENESS_HALF_LIFE {
+            self.wary_until = now + WARY_TIME;
+        }
+        let faded = self.lateness.mul_f32(0.5_f32.powf(since.div_duration_f32(LATENESS_HALF_LIFE)));
         self.lateness = faded.max(longest_silence.saturating_sub(gap)).min(LATENESS_MAX);
     }
 }

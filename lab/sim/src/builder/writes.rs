@@ -7,19 +7,20 @@ use oncue_bench::measure::Ending as Verdict;
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_bench::workload::Effect;
 use oncue_history::{Ending as Outcome, Event, Record};
-use oncue_proto::{Call, Ending, Time};
+use oncue_proto::{Ending, Time};
 use oncue_store::gate::{self, Gate, Notice, Sample, Sign, Want};
 use oncue_store::wire::Addressed;
 use oncue_store::{
-    Answer, Attempt, Change, Refusal, Reply, Step, Value, Write, Writer, decode, encode,
+    Answer, Attempt, Change, Hints, Refusal, Reply, Step, Value, Write, Writer, decode, encode,
 };
 use rand::Rng;
 use zerocopy::IntoBytes;
 
+use super::failover::AttemptKey;
 use super::ledger::{Expected, Pending};
 use super::{Builder, Client, Errand};
 use crate::NEVER;
-use crate::host::{Context, Token};
+use crate::host::Context;
 use crate::routes::{join, plain_call};
 use crate::world::World;
 
@@ -28,19 +29,20 @@ const PROBE_EVERY_NS: u64 = 10_000_000;
 
 /// One client's writes to one shard.
 pub(super) struct WriteLane {
-    shard: Key,
+    pub(super) shard: Key,
     writer: Writer<usize>,
-    call: Option<Sent>,
+    pub(super) call: Option<Sent>,
     has_timer: bool,
 }
 
 /// The call that is on the transport. It has a place at its server's gate.
-struct Sent {
-    id: u32,
+pub(super) struct Sent {
+    pub(super) id: u32,
     start_ns: u64,
-    server: usize,
-    sent_at: oncue_store::Time,
+    pub(super) server: usize,
+    pub(super) sent_at: oncue_store::Time,
     size_time: Duration,
+    pub(super) is_out_of_touch: bool,
     writes: usize,
     due_at: oncue_store::Time,
 }
@@ -129,15 +131,15 @@ impl Builder {
         let mut value = Value { bytes: vec![0; pattern.bytes], flags: write_id, ttl: None };
         pattern.write(&mut value.bytes);
         let (tag, shard_id) = (self.pending.insert(pending), context.world.shard_id(key));
-        let lane =
-            self.client(pending.client, context).writers.entry(shard_id).or_insert_with(|| {
-                WriteLane {
-                    shard: key,
-                    writer: Writer::new(context.random.random(), REPLICAS),
-                    call: None,
-                    has_timer: false,
-                }
-            });
+        let clients = self.has_a_past.then_some(self.clients.len() * context.world.builders.len());
+        let Client { id, writers, .. } = self.client(pending.client, context);
+        let lane = writers.entry(shard_id).or_insert_with(|| {
+            let mut writer = Writer::new(context.random.random(), REPLICAS);
+            let ago = clients.and_then(|it| context.world.plan.last_written(key, (*id, it)));
+            let heard_at = ago.and_then(|ago| context.store_now().checked_sub(ago));
+            writer.learn(Hints { heard_at, ..Hints::default() });
+            WriteLane { shard: key, writer, call: None, has_timer: false }
+        });
         let write = Write::new(key.name(), Change::Set(value));
         lane.writer.push(write, context.store_now() + TIMEOUT, tag);
         self.drive_writer(pending.client, shard_id, None, context);
@@ -263,14 +265,26 @@ impl Builder {
                 self.watch_gate(client, (service, it), context);
             }),
             Step::Pause => self.pause(errand, context),
-            Step::Send(Attempt { request, deadline, spare, size_time, places, .. }) => {
+            Step::Send(attempt) => {
+                let Attempt { request, deadline, spare, size_time, is_out_of_touch, .. } = attempt;
+                let places = attempt.places;
                 let server = place.take().expect("it sends only with a place");
                 let (writes, due_at) = (request.writes.len(), deadline - spare);
                 by_server.entry(server).or_default().0.weigh(shard, writes, now);
                 let (request, route) = (encode(request), routes.to([server], context.random));
                 let (id, start_ns) = (self.new_id(context), context.now_ns);
-                self.lane(client, shard_id).call =
-                    Some(Sent { id, start_ns, server, sent_at: now, size_time, writes, due_at });
+                let sent_at = now;
+                let sent = Sent {
+                    id,
+                    start_ns,
+                    server,
+                    sent_at,
+                    size_time,
+                    is_out_of_touch,
+                    writes,
+                    due_at,
+                };
+                self.lane(client, shard_id).call = Some(sent);
                 // Nothing is staged here, so that field carries the call's number, which is unique
                 // in the run. A call that runs twice then shows.
                 let header = Addressed {
@@ -287,7 +301,7 @@ impl Builder {
                     join(&[header.as_bytes(), &request]),
                     (context.now(), Time::ZERO + deadline),
                 );
-                context.calls.push((Call { is_write: true, ..call }, Token::Builder(errand)));
+                self.send_attempt(AttemptKey { client, shard_id, id }, call, context);
             }
         }
         // Only a waiter can be left with an unused place, and its gate is being opened.

@@ -7,12 +7,13 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
 use oncue::{Buffer, Client, Outcome, PageClass, Shard, Sink};
-use oncue_store::copy::{Ask, CALL_TIMEOUT, CopyState, Counts, Holder, Host, Wanted};
+use oncue_store::copy::{Ask, CALL_TIMEOUT, CopyState, Counts, FILL_SHARE, Holder, Host, Wanted};
 use oncue_store::{Table, Time, Usage, View};
 use rustc_hash::FxHashMap;
 
 use super::share::Share;
 use super::{CopyStats, ReadCopyStatus, Shown};
+use crate::server::huge_pages::HugePages;
 use crate::server::reclaimer::Reclaimer;
 use crate::server::shared::Shared;
 use crate::server::workers::Retired;
@@ -24,8 +25,6 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// The log's thread passes it, but it keeps a quarter of a contended CPU. With less, busy copies
 /// fall so far behind that they are filled again, which costs far more; see journal/read-copies.md.
 const NICENESS: i32 = 5;
-/// Fills take this part of the link, which leaves room for a peak's reads.
-const FILL_SHARE: f64 = 0.25;
 /// After a start, `/ready` waits for the first answers, and then for the fills up to this limit.
 const WARMING: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(300)];
 
@@ -149,7 +148,12 @@ fn report(holder: &Holder, outlets: &Outlets, age: Duration) {
     outlets.shared.copies.is_warming.fetch_and(is_warming, Ordering::Relaxed);
 }
 
-pub(in crate::server) fn run(shared: &Arc<Shared>, client: &Client, reclaimer: Reclaimer) {
+pub(in crate::server) fn run(
+    shared: &Arc<Shared>,
+    client: &Client,
+    reclaimer: Reclaimer,
+    mut huge_pages: HugePages,
+) {
     // This only saves time, so a failure does not matter.
     let _ = rustix::process::nice(NICENESS);
     let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
@@ -172,7 +176,11 @@ pub(in crate::server) fn run(shared: &Arc<Shared>, client: &Client, reclaimer: R
                 follow(&share, &mut holder, &mut outlets);
             }
             holder.set_memory_limit(memory_left_bytes(shared));
-            report(&holder, &outlets, crate::now() - started_at);
+            let age = crate::now() - started_at;
+            report(&holder, &outlets, age);
+            let is_filling = |it: &ReadCopyStatus| it.state == CopyState::Filling;
+            huge_pages
+                .turn(age < WARMING[1] && shared.copies.stats.load().copies.iter().any(is_filling));
         }
         let wake_at = holder.advance(&mut outlets, crate::now()).min(look_at);
         outlets.reclaimer.free_outgrown_views();
