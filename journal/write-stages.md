@@ -52,13 +52,40 @@ Each was on top of the longer grace and rounds that go at once, unless it says o
 
 The cores' turn is kept. It has the conditions of [lingering](log-flush.md), and the log's thread takes the turn itself if the cores have not begun its last. Real-time priority needs a privilege, and would have to cover floating cores, which run users' handlers.
 
+## Whose stamps wait
+
+A leader made one decision for its whole shard. But a stamp commits nothing if its log is the last, and it costs what a flush takes on its own disk. `replica/laggard.rs` now decides for each replica by that disk's flush time, and counts no lag for the one that was last.
+The price is one grace, of at most 4 ms, for the first write after one of the other two dies.
+
+These are of "Let the trial's script take its variants as arguments", with at most 0.1% stolen unless it says otherwise. Each cell has the median write in µs, and the share within 2 ms.
+
+| | one decision | one for each replica |
+|---|---|---|
+| the slice, and the log's thread takes the turn | 2,751; 16% | 1,743; 68% |
+| the slice, and the cores do | 2,063; 46% | **1,647; 75%** and **1,895; 58%** |
+| that, with real-time threads and 0.4% stolen | | 1,703; 69% |
+| the cluster of 8 at 1,400, and the log's thread takes the turn | | 1,647; 70% |
+| that, and the cores do | | **1,455; 84%** |
+
+The first table of trials had 75% with the cores' turn alone, on another guest, so guests differ by as much as these changes gain.
+
+## What is still missed
+
+- **Three writes in four is reached only in the better runs.** With 0.7, 1.4 and 1.9% stolen, 45, 12 and 16% were in time.
+- The server still flushed 1,050 stamps a second, so we cannot show that the new rule gains in the way that it was meant to. We guess that the far servers, whose CPUs are 95% busy, often are late by over its grace.
+- In half of the quiet runs 0.1 to 0.3% of the writes took over 10 ms, where 0.1% may. The disk's discards and the start of a new log file are suspects.
+- The cluster kept 99.79% of all calls in time, with the cores' turn and without. Writes are only a fifth of its misses.
+- The overloaded `writes` slice saved 84% within 10 ms without the cores' turn and 89% with it. With every save stamped and rounds that wait, as before format 13, it saved 91%. Those are single runs, and within that workload's spread.
+- Nothing was timed with a dead replica.
+
 ## Wrong guesses
 
 - **That each flush converts an extent or commits a journal.** An append does cost twice an overwrite here, but the log already writes over its filler. `O_DIRECT` with `O_DSYNC` gained 20 µs of 350.
 - **That the copies' thread stood in the log's way.** It takes 30 to 44% of a CPU, but no way of making it give way showed a gain. Its cost was not cut.
 - **That a late follower would hear of the commit before its own flush ended,** and so could skip the stamp by itself. It flushed as many as before.
 
-## Not built
+## Not built, or not kept
 
+- Judging a turn by its CPU time, so that a preempted one keeps no core away. "Judge an engine's turn by its CPU time" has it. It was not timed, and the cores' turn had already cut long turns from 150 a second to 45.
 - A stamp's flush beside the next batch's, on a second thread. It would help while a replica is dead, but the stamp may be opened only between batches, and both simulated disks would need it too.
 - Fewer wake-ups on a floating server. A quarter of such a follower's CPU goes to switching threads.
