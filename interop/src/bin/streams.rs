@@ -26,6 +26,7 @@ use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
 const CPUS_A_PROCESS: usize = 4;
+const IDLE_STREAMS: usize = 5000;
 const SIZES: [usize; 3] = [100, 16 << 10, 1 << 20];
 
 const ECHO: Method<Message, Message> = Method::read("own", "echo");
@@ -272,7 +273,19 @@ async fn measure(mut caller: Caller, server: &mut Listener, length: Duration) ->
     print!(", call {}", time(end(), async || caller.echo(ask()).await.map(drop)).await?);
     let beside = tokio::spawn(download(caller.clone(), SIZES[2], end()));
     println!(", beside 1 MiB {}", time(end(), async || caller.echo(ask()).await.map(drop)).await?);
-    beside.await?.map(drop)
+    beside.await??;
+    let mut idle = Vec::new();
+    for _ in 0..IDLE_STREAMS {
+        let (mut outlet, mut answers) = caller.chat().await?;
+        outlet.send(ask()).await?;
+        idle.push((outlet, answers.try_next().await?, answers));
+    }
+    tokio::time::sleep(2 * length).await;
+    let cpu_before = cpu()?;
+    tokio::time::sleep(length).await;
+    print!(" {IDLE_STREAMS} idle streams: {:.2} CPUs", (cpu()? - cpu_before) / length.as_secs_f64());
+    println!(", call {}", time(end(), async || caller.echo(ask()).await.map(drop)).await?);
+    Ok(())
 }
 
 fn main() -> Result<()> {

@@ -7,6 +7,11 @@ use super::wire::{Parcel, Pull};
 use super::{Loss, PATIENCE, StreamError};
 use crate::Time;
 
+/// Long waits end together on a tick. Idle streams' calls then share datagrams, and the cores can
+/// sleep in between. With the most streams that one peer may have, a tick has about 130.
+const TICK_NS: u64 = 16_000_000;
+const ALIGNED_WAIT_MIN: Duration = Duration::from_millis(100);
+
 /// The answering side of one stream.
 pub(crate) struct Callee {
     pub(crate) flow: Flow,
@@ -40,6 +45,8 @@ impl Callee {
         // The answer that told of more may have been lost.
         self.credit_told = credit_seen;
         let wait = Duration::from_micros(wait_us.into()).min(PATIENCE / 2);
+        let beyond_tick = Duration::from_nanos((now + wait).as_nanos() % TICK_NS);
+        let wait = if wait >= ALIGNED_WAIT_MIN { wait - beyond_tick } else { wait };
         Question { segment: Some(number), until: now + wait }
     }
 

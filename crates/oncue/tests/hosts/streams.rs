@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use oncue::{
-    Buffer, Config, ErrorKind, Failure, Host, Loss, MESSAGE_BYTES_MAX, Outcome, Part, Receiver,
+    Buffer, Config, ErrorKind, Failure, Host, Loss, MESSAGE_BYTES_MAX, Method, Outcome, Part, Receiver,
     Refusal, Reroute, Sender, Service, Serving, Slots, StreamError, StreamMethod, StreamStats,
 };
 use oncue_testing::{is_in_own_process, wait_until};
@@ -176,6 +176,34 @@ async fn a_reader_that_stops_holds_up_its_writer_and_no_call_though_there_is_one
     for number in 0..300_000 {
         assert_eq!(numbers.recv().await, Ok(Some(number)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_open_stream_goes_on_while_its_service_is_overloaded() {
+    const WORK: Method<(), ()> = Method::write("test", "work");
+    let work = async |_, ()| {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        Ok(())
+    };
+    let config = Config { core_wait_max: Duration::from_millis(5), ..config() };
+    let pair = Arc::new(Pair::with(config, [mirror().handle_async(WORK, work).slots(1)]));
+    let (mut sender, mut receiver) = mirrored(&pair).await;
+    let own = Arc::clone(&pair);
+    let flood = tokio::spawn(async move {
+        let client = own.client.with_timeout(Duration::from_millis(200));
+        loop {
+            tokio::spawn(client.call(&own.shard, WORK, ()));
+            tokio::time::sleep(Duration::from_micros(100)).await;
+        }
+    });
+    let shed = || pair.caller.stats().calls.iter().map(|it| it.busy.values().sum::<u64>()).sum::<u64>();
+    let mut turns = 0;
+    while turns < 200 || shed() < 1000 {
+        sender.send(pattern(turns % 200 * 100)).await.unwrap();
+        assert!(receiver.recv().await == Ok(Some(pattern(turns % 200 * 100))));
+        turns += 1;
+    }
+    flood.abort();
 }
 
 #[tokio::test]
