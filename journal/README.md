@@ -64,6 +64,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
 - [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
 - [log-flush](log-flush.md): a trace of one flush, direct and asynchronous writes, and a log thread that polls.
+- [write-stages](write-stages.md): a write on a server with 16 copies, who takes the turn after a flush, and whose stamps wait.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
@@ -96,6 +97,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
 - [bulk-loads](bulk-loads.md): one window for all loaders, and why their writes keep their timeout.
+- [kubernetes](kubernetes.md): a map before its pods, a job that cannot found twice, and certificates that reload.
 - [gateways-in-production](gateways-in-production.md): the binary protocol, TLS, readiness and stopping as process 1.
 - [gateway-retries](gateway-retries.md): trying `noreply` writes for a minute, at most once and in order.
 - [quiet-writes](quiet-writes.md): what `noreply` and quiet writes are owed, and the two inventions that were dropped.
