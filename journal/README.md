@@ -53,6 +53,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [monitoring](monitoring.md): a dashboard and alerts that a real Prometheus tests.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
 - [forwarding](forwarding.md): slots, and an unchanged gRPC server behind a host.
+- [streams](streams.md): streams on ordinary calls, and their cost beside HTTP/2.
 - [page-method](page-method.md): a page from any language, and what forwarding costs.
 
 ## The store and the fleet

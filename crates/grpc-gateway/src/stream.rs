@@ -29,8 +29,10 @@ use crate::intake::FRAME_BYTES;
 use crate::memory::Charge;
 use crate::metrics::Counts;
 
-/// Half of what a stream's two buffers may always hold. Those of an idle one are empty.
-const STREAM_BYTES: usize = 32 << 10;
+/// About what it takes to ask a host for a stream.
+const QUESTION_BYTES: usize = 8 << 10;
+/// With that, half of what a stream's two buffers may always hold. An idle one's are empty.
+const STREAM_BYTES: usize = 24 << 10;
 
 /// One connection's.
 #[derive(Default)]
@@ -138,13 +140,15 @@ fn overflow() -> Status {
 pub(crate) struct Hook(pub(crate) Arc<Passage>);
 
 impl Pacing for Hook {
-    fn allow_pauses(&self) {
-        let Passage { client, number, bell, state, .. } = &*self.0;
+    fn allow_pauses(&self) -> Result<(), Status> {
+        let Passage { client, number, bell, state, own, .. } = &*self.0;
         if state.send_if_modified(|it| !std::mem::replace(&mut it.is_paced, true)) {
             client.streams.open.fetch_add(1, Relaxed);
             client.streams.paced.lock().insert(*number, Arc::downgrade(&self.0));
             bell.leave();
+            own.add_to_request(QUESTION_BYTES).then_some(()).ok_or_else(no_room)?;
         }
+        Ok(())
     }
 
     /// Streams last, so they leave half of the memory to the calls that do not.

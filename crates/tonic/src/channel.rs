@@ -100,8 +100,8 @@ impl Channel {
 /// body at once, and a stream's only as its handler does.
 #[doc(hidden)]
 pub trait Pacing: Send + Sync {
-    /// From now on the body may be left unread for a while.
-    fn allow_pauses(&self);
+    /// From now on the body may be left unread while a host is asked, unless this fails.
+    fn allow_pauses(&self) -> Result<(), Status>;
 
     /// The call is about to open a stream, unless this fails.
     fn admit_stream(&self) -> Result<(), Status>;
@@ -134,6 +134,29 @@ impl Call {
         Err(Status::deadline_exceeded(format!(
             "the request's message was not whole by its deadline, at most {timeout:?} away"
         )))
+    }
+
+    /// Reads a request's first message, and gives the request a moment to end there. Says whether
+    /// it has. Unless it `needs_message`, one that has not begun after such a moment is left.
+    async fn read_start(
+        &self,
+        start: &mut WholeBody,
+        mut source: Pin<&mut impl Source>,
+        needs_message: bool,
+    ) -> Result<bool, Status> {
+        let moment = || async {
+            let now = oncue::now();
+            let time_left = self.client.deadline_from(now) - now;
+            timeout::wait_until(now + END_WAIT_MAX.min(time_left / 2)).await;
+            Ok(false)
+        };
+        if start.read_on(source.as_mut(), Until::FirstMessage).or(moment()).await? {
+            return Ok(true);
+        } else if start.data.is_empty() && !needs_message {
+            return Ok(false);
+        }
+        Ok(start.read_on(source.as_mut(), Until::FirstMessage).or(self.expiry()).await?
+            || start.read_on(source, Until::SecondMessage).or(moment()).await?)
     }
 
     fn start(&self, request: &Envelope, is_whole: bool) -> Started {
@@ -181,7 +204,7 @@ impl Inner {
     async fn call_stream(&self, mut call: Call, body: (Bytes, Option<impl Source>)) -> Reply {
         if let Some(pacing) = &call.pacing {
             pacing.admit_stream()?;
-            pacing.allow_pauses();
+            pacing.allow_pauses()?;
         }
         let head = (std::mem::take(&mut call.headers), self.schema.is_read(call.path.path()));
         let client = call.stream_client.as_ref().expect("it is not known to be unary");
@@ -196,27 +219,16 @@ impl Inner {
     /// its host says otherwise. Of any other, the host is asked first.
     async fn call_unknown<Rest: Source>(&self, mut call: Call, body: Rest) -> Reply {
         let (mut source, mut start) = (Box::pin(body), WholeBody::default());
-        let stays_open = || async {
-            let now = oncue::now();
-            let time_left = call.client.deadline_from(now) - now;
-            timeout::wait_until(now + END_WAIT_MAX.min(time_left / 2)).await;
-            Ok(false)
-        };
-        let mut has_ended =
-            start.read_on(source.as_mut(), Until::SecondMessage).or(stays_open()).await?;
+        let mut has_ended = call.read_start(&mut start, source.as_mut(), false).await?;
         if !(has_ended && start.is_one_message()) {
-            call.pacing.as_ref().inspect(|it| it.allow_pauses());
-            if call.target(&call.client).streams().await? {
+            call.pacing.as_ref().map(|it| it.allow_pauses()).transpose()?;
+            if Box::pin(call.target(&call.client).streams()).await? {
                 self.learn(call.path.path());
-                return self.call_stream(call, (start.data, (!has_ended).then_some(source))).await;
+                let body = (start.data, (!has_ended).then_some(source));
+                return Box::pin(self.call_stream(call, body)).await;
+            } else if !has_ended && start.data.is_empty() {
+                has_ended = call.read_start(&mut start, source.as_mut(), true).await?;
             }
-        }
-        if !has_ended && !start.is_one_message() {
-            has_ended = start
-                .read_on(source.as_mut(), Until::FirstMessage)
-                .or(call.expiry())
-                .await?
-                || start.read_on(source.as_mut(), Until::SecondMessage).or(stays_open()).await?;
         }
         drop(source);
         // A server that has no descriptors either would take the start of a stream for all of it.
@@ -229,7 +241,7 @@ impl Inner {
         }
         self.learn(call.path.path());
         call.headers = request.headers;
-        self.call_stream(call, (request.body, None::<Rest>)).await
+        Box::pin(self.call_stream(call, (request.body, None::<Rest>))).await
     }
 
     fn learn(&self, path: &str) {

@@ -8,8 +8,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use oncue::{
-    Buffer, Config, ErrorKind, Failure, Host, Loss, MESSAGE_BYTES_MAX, Method, Outcome, Part, Receiver,
-    Refusal, Reroute, Sender, Service, Serving, Slots, StreamError, StreamMethod, StreamStats,
+    Buffer, Config, ErrorKind, Failure, Host, Loss, MESSAGE_BYTES_MAX, Method, Outcome, Part,
+    Receiver, Refusal, Reroute, Sender, Service, Serving, Slots, StreamError, StreamMethod,
+    StreamStats,
 };
 use oncue_testing::{is_in_own_process, wait_until};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -196,7 +197,8 @@ async fn an_open_stream_goes_on_while_its_service_is_overloaded() {
             tokio::time::sleep(Duration::from_micros(100)).await;
         }
     });
-    let shed = || pair.caller.stats().calls.iter().map(|it| it.busy.values().sum::<u64>()).sum::<u64>();
+    let shed =
+        || pair.caller.stats().calls.iter().map(|it| it.busy.values().sum::<u64>()).sum::<u64>();
     let mut turns = 0;
     while turns < 200 || shed() < 1000 {
         sender.send(pattern(turns % 200 * 100)).await.unwrap();
