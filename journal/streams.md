@@ -43,7 +43,26 @@ A call does not say which replica answered it, so the caller asks them one by on
 
 ## Figures
 
-FIGURES
+`interop/src/bin/streams.rs` runs one stream between two processes of four CPUs each, on loopback of a quiet virtual machine. Each cell has two runs of a second. Both transports have their defaults, so oncue encrypts and HTTP/2 does not.
+
+| | tonic on HTTP/2 | tonic on oncue | oncue's own API |
+|---|---|---|---|
+| download of 100 B: million messages a second | 5.5, 6.4 | 7.3, 7.5 | 2.9, 3.0 |
+| upload of 100 B | 1.9, 1.7 | 2.8, 3.0 | 2.9, 2.7 |
+| download of 1 MiB: MB/s | 954, 894 | 946, 872 | 983, 960 |
+| upload of 1 MiB | 1,088, 1,051 | 828, 839 | 825, 875 |
+| CPUs of both processes in those | 2.0 to 2.4 | 3.0 to 4.0 | 3.0 to 3.6 |
+| round trip in a stream: median, µs | 164, 161 | 276, 281 | 199, 256 |
+| a new stream's first answer | 446, 379 | 1,098, 944 | 585, 621 |
+| a unary call | 224, 216 | 348, 305 | 138, 160 |
+| the same, beside a download of 1 MiB messages | 1,929, 1,473 | 373, 342 | 236, 297 |
+| its 99th percentile there | 4,002, 3,506 | 739, 672 | 647, 770 |
+
+So a stream moves about as many bytes as HTTP/2's, for half as much CPU again, and delays a unary call far less. It is slower to open, and to make a round trip. The own API takes a lock for each message, where tonic writes 32 KiB at once, which is the likely reason for its lower rate of small ones. Those gaps are open.
+
+**Idle streams were the widest gap.** On HTTP/2, 5,000 cost nothing. Here they took 1.0 and 1.4 CPUs in the two processes together, since their calls came evenly and the cores never slept for long. Long waits now end together on a tick of 16 ms, and they took 0.5 to 0.6 in five runs. Those are single runs on a loaded machine. A profile of what is left shows mostly wake-ups, and the transport's timers for calls that last. A unary call's median beside them was unchanged, and its 99th percentile went from about 0.4 to 0.9 ms.
+
+A call through a gateway that has no descriptors now takes about 3 KiB more: 4,000 open ones took 33 MiB, against 22.
 
 ## Not done
 
