@@ -129,6 +129,7 @@ struct Sending {
     size_time: Duration,
     places: u16,
     writes: usize,
+    is_out_of_touch: bool,
 }
 
 impl Drop for ShardWriter {
@@ -262,15 +263,9 @@ impl ShardWriter {
             verdict
         });
         let next = match step {
-            Step::Send(Attempt {
-                replica: rank,
-                request,
-                delays,
-                deadline,
-                spare,
-                size_time,
-                places,
-            }) => {
+            Step::Send(attempt) => {
+                let Attempt { replica: rank, request, delays, deadline, spare, .. } = attempt;
+                let Attempt { size_time, places, is_out_of_touch, .. } = attempt;
                 let gate = passed.take().expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
                 let writes = request.writes.len();
@@ -285,6 +280,7 @@ impl ShardWriter {
                     size_time,
                     places,
                     writes,
+                    is_out_of_touch,
                 };
                 Next::Send(sending, request.encode_attempt(&delays))
             }
@@ -328,6 +324,7 @@ impl ShardWriter {
             Input::Overdue => {
                 self.last_refusal.store(oncue::Refusal::Deadline);
                 writer.handle_answer_choosing(Answer::Unknown, |rank| rank);
+                self.routes.place(self.shard).share(writer.hints());
             }
             Input::Undelivered(why) => {
                 // To a writer, `Full` is the cache's own word.
@@ -475,7 +472,10 @@ impl ShardWriter {
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
-        self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
+        let replica = (self.shard, rank);
+        let unanswered = sending.is_out_of_touch.then(|| self.routes.expect_prompt_answer(replica));
+        self.routes.attempt(replica, (write, payload), deadline, move |outcome| {
+            drop(unanswered);
             let input = match outcome {
                 Outcome::Response(Ok(bytes)) => {
                     let answer = this.routes.place(this.shard).read_answer(&bytes);

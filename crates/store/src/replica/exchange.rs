@@ -129,6 +129,9 @@ impl Replica {
             self.peers[from].sent_before = self.envelopes_sent;
         }
         let peer = &mut self.peers[from];
+        if let Some(sent_at) = self.send_times.sent_at(echo).filter(|_| echo > peer.echo) {
+            peer.trips.note(self.now.saturating_sub(sent_at));
+        }
         (peer.heard_at, peer.is_silent, peer.echo) = (self.now, false, peer.echo.max(echo));
         if peer.standing.is_none_or(|known| known.number < standing.number) {
             peer.standing = Some(standing);
@@ -217,6 +220,11 @@ impl Replica {
             }
             // Or two candidates that keep asking each other would wait for ever.
             Kind::Vote if ballot_before == (term, self.node.raft.vote) => {}
+            Kind::Vote if self.node.raft.vote == raft_id(from) => {
+                let peer = &mut self.peers[from];
+                peer.may_have_won_until = self.now + 3 * peer.distance();
+                self.postpone_election();
+            }
             Kind::Vote | Kind::TimeoutNow => self.postpone_election(),
             _ => {}
         }
@@ -227,6 +235,8 @@ impl Replica {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
+            // The asker may not know how far away the last candidate is.
+            Kind::PreVote if self.peers.iter().any(|it| self.now < it.may_have_won_until) => false,
             Kind::PreVote => self.may_vote() && !self.is_loyal(),
             Kind::Vote if self.may_have_led(term) => false,
             // The library would take a newcomer for its leaver, and repeat a vote for that one.
