@@ -120,6 +120,34 @@ Twice twemproxy's 300-key gets would be over 10 Gbit/s, and its large values are
 With `--link-gbit 100` on every host the 300-key gets were no quicker, and a large value took 1,035 µs against 1,274. With `--mtu 9000` too it took 956, and the transport's CPU for 300 keys fell by a quarter, again with no more gets.
 No function has over 7% of the profile of a lone or a 300-key `get`. The first is mostly the waking of threads. A large value is copied, encrypted, decrypted and copied again, and none of it goes to the client before all of it has come. Nothing was changed.
 
+## Single keys, and the waking of threads
+
+`lab/peers/beside_memcached/beside_proxy.py ONCUE` gives one client to a gateway with three volatile servers, and to twemproxy with three memcached. It counts each side's CPU, and the times that its threads sleep.
+
+A lone `get` made the gateway's threads sleep 5.2 times, and twemproxy's 1.3. Over half of the gateway's profile was the kernel switching and waking them. Its system calls were 7 `recvmmsg`, of which 6 found nothing, 4 waits on an epoll, 2.5 on a futex, 2 rings of an eventfd, 2 sends and 1 read.
+Two of the sleeps came with the outcome: the core woke one of tokio's threads, and that woke a second to look for more work. With 64 connections waking is a fifth of the profile and the allocator a tenth, and the rest is flat.
+
+| option | verdict |
+|---|---|
+| Fewer threads. | With one of each kind a `get` took 20 to 45% less CPU, on a crowded machine. But gets of 300 keys need the threads. |
+| Connections as tasks of the host's executor. | Two cores would do the work of six threads, and tokio's budget would no longer bound a connection's turn. Not built. |
+| The core polls the connection inside its waker. | The store's client may hold a lock there that the connection needs. |
+| **The core polls it at the end of its turn, for up to a third of its time.** | Chosen, for a connection without TLS that has one small request open. The core leaves any further input to the connection's task. |
+| The same, for all of its time. | It takes a tenth less CPU with 64 connections, and serves 12% fewer requests. |
+| **A page's round of one call is started without a plan.** | Chosen. Like `Client::call`, it then uses its server's usual lane, and keeps no CPU awake. |
+
+These are two runs of 1 s in turn, on a quiet 32-vCPU guest. Each cell has both runs' thousands of requests a second, and then the first run's µs of CPU for a request, in front and behind.
+
+| connections | twemproxy | the gateway before | with the core's reply | and no plan |
+|---|---|---|---|---|
+| 1 | 6.0, 5.3; 68 + 32 | 2.7, 2.7; 242 + 129 | 2.9, 2.9; 216 + 125 | 3.0, 3.0; 203 + 124 |
+| 8 | 25.7, 26.7; 33 + 23 | 14.2, 14.4; 123 + 62 | 16.6, 16.3; 100 + 57 | 16.2, 16.2; 96 + 52 |
+| 64 | 51.6, 53.2; 20 + 12 | 75.8, 77.1; 56 + 24 | 73.3, 74.9; 57 + 25 | 72.8, 74.3; 55 + 22 |
+| 64, a tenth of them `set`s | 53.1, 50.2; 19 + 12 | 68.5, 74.1; 64 + 66 | 69.6, 74.4; 61 + 65 | 69.5, 76.5; 59 + 62 |
+
+So a lightly loaded gateway gained 12% in rate and a fifth in CPU, and a full one lost 4% of its rate for `get`s. **It still takes three times twemproxy's CPU,** and has its rate only with many connections.
+A lone `get` now sleeps 3.4 times. The next to go would be the core that is woken to send. That needs a thread which is no core to drive a lane, and to set a sleeping core's alarm for the call's timer.
+
 ## In short
 
 With its defaults on loopback, a gateway served eight clients about 5,900 gets of 300 keys a second, on about four cores. twemproxy, with one thread, served 4,400, but is two to four times as fast for lone `get`s and for values of 500 KB.
