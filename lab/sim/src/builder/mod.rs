@@ -1,6 +1,7 @@
 //! A host's share of the load: what is due, and whose calls those are.
 
 mod burst;
+mod failover;
 mod hot;
 mod ledger;
 mod reads;
@@ -17,6 +18,7 @@ use rand::Rng;
 use slab::Slab;
 
 use self::burst::BurstCalls;
+use self::failover::AttemptKey;
 use self::ledger::{Expected, Page, Pending};
 use self::stream::StreamCalls;
 use self::writes::{GateKey, Gates, Probe, WriteLane};
@@ -33,12 +35,18 @@ const TURN_NS_MAX: u64 = 100_000;
 pub(crate) enum Errand {
     /// The pending read or compute call with this key.
     Read(usize),
-    /// A client's writes to the shard with this number.
+    /// An attempt at a write.
+    Attempt(AttemptKey),
+    /// The timer that looks whether its server is silent, or a question about that.
+    Silence(AttemptKey),
+    /// The pause of a client's writes to the shard with this number.
     Write { client: usize, shard_id: u32 },
     /// The timer of those that wait behind an attempt or at a gate.
     HeldWrites { client: usize, shard_id: u32 },
     /// The timer of a client's gate.
     Gate { client: usize, to: GateKey },
+    /// A call that only opens a session.
+    Greeting,
     /// The open call of a lone burst with this key.
     Burst(usize),
     /// The open call of a stream with this key.
@@ -88,6 +96,8 @@ pub(crate) struct Builder {
     pages: Slab<Page>,
     /// Hosts take turns at these, so that no two clients, writes or calls have the same.
     next_id: u32,
+    /// It has been writing since before the run. One that has died, or has no warm-up, has not.
+    has_a_past: bool,
     /// One in this many pairs of a client and a shard has its reads kept for the checker.
     read_sampling: u32,
 }
@@ -114,6 +124,7 @@ impl Builder {
         Self {
             number: world.builder_number(host),
             epoch_ns: world.epoch_ns,
+            has_a_past: plan.measure_from_ns() > 0,
             source,
             source_due_ns,
             burst: world.burst.as_ref().map(BurstCalls::new).unwrap_or_default(),
@@ -147,7 +158,10 @@ impl Builder {
                     self.review_writes(client, shard_id, context)
                 }
                 Errand::Gate { client, to } => self.review_gate(client, to, context),
-                Errand::Burst(_) | Errand::Stream(_) => unreachable!("such calls never pause"),
+                Errand::Silence(attempt) => self.look_for_silence(attempt, context),
+                Errand::Attempt(_) | Errand::Greeting | Errand::Burst(_) | Errand::Stream(_) => {
+                    unreachable!("such calls never pause")
+                }
             }
         }
         if let Some(burst) = &context.world.burst {
@@ -207,11 +221,14 @@ impl Builder {
         }
     }
 
-    /// Treats the calls from `first_call` on as the public `Page` does. Writes go their own way.
+    /// Treats the calls from `first_call` on as the public `Page` does. Writes go their own way,
+    /// after the large calls and before the small ones.
     fn submit_page(&mut self, first_call: usize, context: &mut Context) {
         let now = context.now();
         let Some(why) = PageCutoffs::default().refuse(now, &context.calls[first_call..]) else {
-            return plan_page(now, &mut context.calls[first_call..], context.random);
+            let calls = &mut context.calls[first_call..];
+            plan_page(now, calls, context.random);
+            return calls.sort_by_key(|(call, _)| (!call.is_large(), !call.is_write));
         };
         for (call, token) in context.calls.split_off(first_call) {
             match token {
@@ -258,12 +275,14 @@ impl Builder {
     pub(crate) fn hear(&mut self, errand: Errand, ending: Ending, context: &mut Context) {
         match errand {
             Errand::Read(key) => self.hear_read(key, ending, context),
-            Errand::HeldWrites { .. } | Errand::Gate { .. } => unreachable!("it is only a timer"),
+            Errand::Write { .. } | Errand::HeldWrites { .. } | Errand::Gate { .. } => {
+                unreachable!("it is only a timer")
+            }
             Errand::Stream(key) => self.hear_stream_call(key, ending, context),
             Errand::Burst(key) => self.hear_burst_call(key, ending, context),
-            Errand::Write { client, shard_id } => {
-                self.hear_write(client, shard_id, ending, context)
-            }
+            Errand::Attempt(attempt) => self.hear_attempt(attempt, ending, context),
+            Errand::Silence(attempt) => self.hear_who_leads(attempt, ending, context),
+            Errand::Greeting => {}
         }
     }
 
@@ -285,6 +304,7 @@ impl Builder {
         }
         self.pauses.clear();
         self.fetches.clear();
+        self.has_a_past = false;
     }
 
     pub(crate) fn holds_credit(&self) -> bool {
