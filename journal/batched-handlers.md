@@ -68,6 +68,9 @@ Turns now take 250 µs. With a slice of 200 that is still under the half millise
 **A waiting batch was claimed for one turn.** So a queue of 45 ms looked like 2, and the control of overload held the rate at the capacity without ever working that queue off. At about three times the capacity, on a crowded machine, the median page took 45 ms of its 50, and 7 and 11 a second were whole.
 The scheduler now learns how many turns a method's batches take, and claims them all. In turn with those runs, the median was 3 ms, which is a refusal, and 15 and 19 pages were whole. Single calls had 1 and 16.
 
+**The two mends have not been timed on a quiet machine,** and the first may cost CPU, since waking a thread apart takes system calls. At a load of 150, in two pairs of runs with four pages open, batches served 236 and 174 pages a second against hand-batched tonic's 172 and 130.
+Their p99 was 32 and 42 ms against 38 and 51. But a page took 4.0 and 4.8 ms of CPU against 2.6 and 3.3, and all of that excess was at the leaves.
+
 ## Not built
 
 tonic's handlers are futures, which may wait. A batch of those would have to poll each apart, and count each against the service's slots. So tonic's servers, and `examples/lanternway`, take single calls.
