@@ -38,7 +38,7 @@ A start's calls to other servers, and a recorder's, are lengthened by the furthe
 
 ## Results
 
-With three real servers behind a relay, a few writes a second for 30 s, no probe, read or write failed at 60 or 100 ms. `far_servers_are_founded_outlive_a_death_and_recover_from_a_power_cut` does those things at 100 ms. In simulation 48 seeds replace a dead leader within 2 s. 15% of the combined search's seeds now have distances of up to 100 ms, through all their faults.
+With three real servers behind a relay, a few writes a second for 30 s, no probe, read or write failed at 60 or 100 ms. `far_servers_are_founded_outlive_a_death_and_recover_from_a_power_cut` does those things at 100 ms. In 400 simulated seeds a dead leader was replaced after a median of 1.1 s, 2.2 s at the 99th percentile, and at most 3.8 s. The test first demanded 2 s of each of 48 seeds, which they met only by chance, so it now bounds the distribution. 15% of the combined search's seeds now have distances of up to 100 ms, through all their faults.
 
 ## Costs
 
