@@ -125,9 +125,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         };
         let waker = Waker::from(Arc::clone(&bell));
         poll_fn(|task| {
-            connection.pipeline.resume(bell.answer(task.waker()));
+            let task = (!oncue::is_on_a_core()).then(|| task.waker());
+            connection.pipeline.resume(bell.answer(task));
             let result = connection.poll(&mut Context::from_waker(&waker));
             connection.pipeline.suspend();
+            bell.allow_shortcut(connection.awaits_one_small_reply());
             result
         })
         .await
@@ -171,6 +173,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let error = ready!(self.socket.poll_hoarding(context, waits_for_client));
         self.shared.note_cut_short();
         Poll::Ready(Err(error))
+    }
+
+    fn awaits_one_small_reply(&self) -> bool {
+        matches!(self.stage, Stage::Open)
+            && Client::HELD_BYTES_MAX == 0
+            && self.arrivals.was_drained()
+            && self.socket.output.is_empty()
+            && self.pipeline.has_one_small_request()
     }
 
     /// Its writes that have arrived are still read.
@@ -326,8 +336,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                         self.note_read(bytes, now);
                         bytes_read += bytes;
                     }
-                    // Without a budget, tokio is only making way for other connections.
-                    Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
+                    Poll::Pending if self.is_only_making_way(context) => break,
                     Poll::Pending => {
                         has_read |= self.pipeline.end_batch();
                         self.pipeline.note_drained(now);
@@ -446,9 +455,24 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         self.pipeline.is_empty() && self.socket.output.is_empty()
     }
 
+    /// A core that has taken the [shortcut](crate::shortcut) does not read, since nothing bounds
+    /// how much there is.
+    fn leaves_input_to_its_task(&self, context: &mut Context) -> bool {
+        oncue::is_on_a_core() && self.socket.may_have_input(context)
+    }
+
+    /// Whether a read that is pending may have left input in the socket, for others' sake.
+    fn is_only_making_way(&self, context: &mut Context) -> bool {
+        !tokio::task::coop::has_budget_remaining() || self.leaves_input_to_its_task(context)
+    }
+
     /// Giving up the thread within a line would add a wait that is not counted in its time. So that
     /// is done only in one that is longer than a short pipeline.
     fn poll_receive(&mut self, context: &mut Context, now: Time) -> Poll<io::Result<usize>> {
+        if self.leaves_input_to_its_task(context) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let (bytes, input) = (self.bytes_to_read(now), &self.socket.input);
         let is_in_line = self.parser.missing_bytes(input) == 0
             && (READ_AHEAD_BYTES..SHORT_PIPELINE_BYTES_MAX).contains(&input.len());

@@ -37,11 +37,9 @@ impl Routes {
         }
     }
 
-    /// Returns a token for an attempt that needs no flush. If that is still held after a pause, a
-    /// follower is asked at once, since the transport waits as long for it as for a write.
-    ///
-    /// A caller that reads in a cell does not know which leaders have died, and its first write to
-    /// each of their shards begins with such an attempt.
+    /// Returns a token for an attempt. If that is still held after a pause, a follower is asked
+    /// at once. A caller that reads in a cell does not know which leaders have died, and the
+    /// transport would wait as long as a slow write may take.
     pub(super) fn expect_prompt_answer(self: &Arc<Self>, replica: Replica) -> Arc<()> {
         let (token, routes) = (Arc::new(()), Arc::clone(self));
         let held = Arc::downgrade(&token);
