@@ -14,4 +14,6 @@ That is too few to close so rare a fault. Saves still took most of a write's tim
 **A second fix.** With three servers on four quiet CPUs, gaps of 180 to 225 ms came in every run that restarted servers seven times. A trace of the scheduler put them before the catch-up, [while the server loaded its disk](a-start-takes-its-neighbours-cpus.md). That is fixed, and two runs of `faults` there then had gaps of 42 and 50 ms, against 157 and 204.
 Seven refills of empty disks in 20 s still had gaps of up to 141 ms, which were not traced. The marked test has not been run since, for want of quiet cores, so this stays open.
 
+**A trace of the refill.** With eight servers on one disk, three runs had longest gaps of 82, 155 and 246 ms, each while an emptied server was filled. [They were slow flushes](../failures-at-the-peak.md#what-is-left-a-refill-on-a-shared-disk), and no elections.
+
 **Test.** `writes_stop_for_under_200_ms_while_servers_fail_and_return`, which needs root and 32 quiet cores to mean anything.
