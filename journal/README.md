@@ -68,6 +68,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
 - [log-flush](log-flush.md): a trace of one flush, direct and asynchronous writes, and a log thread that polls.
 - [write-stages](write-stages.md): a write on a server with 16 copies, who takes the turn after a flush, and whose stamps wait.
+- [writes-without-a-probe](writes-without-a-probe.md): the simulated 1,000 at measured costs, and a round trip less for an idle writer.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.

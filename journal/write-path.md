@@ -127,6 +127,6 @@ fixed 12 ms, but that only turned slow writes into failed ones: with the window,
 
 **What is left.** That 12 ms holds a large write's four round trips only up to about 2.5 ms each, so a longer path needs it to follow a measured round trip.
 A gateway's requests live for a minute longer than others, for the sake of `noreply`. So its other writes now probe after 31 s of idleness, and not after 1.2. That saves them a round trip, which was not timed.
-Other clients could add their idle time to the log time that they last heard. We did not build that: on an idle shard it overshoots, and the client's next request would then expire before this one, which running at most once forbids.
+Other clients could add their idle time to the log time that they last heard, as they [later did](writes-without-a-probe.md). We did not build that here: on an idle shard it overshoots, and the client's next request would then expire before this one, which running at most once forbids.
 
 Read responses could carry the log time and save the probe, but 400 reads would pay for each write. All these figures are simulated: the test machine had no `netem` to delay real processes.

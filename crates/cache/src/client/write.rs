@@ -164,6 +164,7 @@ impl ShardWriters {
         match self {
             Self::Own(owner) => Cow::Owned(owner.get_or(shard, |sequence, doubt_ms| {
                 let writer = Writer::new(owner.client, replicas).after(sequence, doubt_ms);
+                let writer = writer.volatile(routes.cache.class == crate::Class::Volatile);
                 make(writer, Some(Arc::clone(owner)))
             })),
             Self::Shared(all) => Cow::Borrowed(

@@ -77,6 +77,7 @@ pub struct Writer<Tag> {
     /// A stamp, and when it was asked for, until the next poll tells when it came.
     new_stamp: Option<(u64, Time)>,
     is_shared: bool,
+    is_volatile: bool,
     /// A gate has refused it since its latest attempt.
     is_crowded: bool,
     /// As in its gate's last [`Verdict`].
@@ -116,6 +117,7 @@ impl<Tag> Writer<Tag> {
             stamp: None,
             new_stamp: None,
             is_shared: false,
+            is_volatile: false,
             is_crowded: false,
             is_busy: false,
             is_settled: false,
@@ -146,6 +148,13 @@ impl<Tag> Writer<Tag> {
     #[must_use]
     pub fn shared(self, is_shared: bool) -> Self {
         Self { is_shared, ..self }
+    }
+
+    /// Whether its shard is volatile. The time of one jumps when it begins again, so its writer
+    /// cannot count that on while it is idle.
+    #[must_use]
+    pub fn volatile(self, is_volatile: bool) -> Self {
+        Self { is_volatile, ..self }
     }
 
     /// The number of its latest request.

@@ -185,7 +185,7 @@ impl<Tag> Writer<Tag> {
         // Request time runs no faster than our clock. If it has stood still, the shard only keeps
         // the result for longer, and `doubt_ms` holds the later requests' expiries up to this one.
         // In an outage a probe is better, since it leaves no write in doubt.
-        let counts_on = !self.is_shared
+        let counts_on = !(self.is_shared || self.is_volatile)
             && self.unanswered_at < self.time_heard_at
             && excess_age <= AGE_MADE_UP_MAX;
         let time_ms =
