@@ -17,6 +17,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [overload](overload.md): why the first version collapsed, and stayed so.
 - [outgoing-link](outgoing-link.md): a hot key fills the link, and what bounds `peak`.
 - [storms](storms.md): a stall of 2 ms that cost 10, and when not to answer.
+- [spells](spells.md): why a server at 75% stayed behind after a short stall.
 - [shedding](shedding.md): losing whole pages instead of a part of each.
 - [herding](herding.md): choosing a replica on stale news.
 - [slow-calls](slow-calls.md): calls of milliseconds wait at several replicas, and in order.
