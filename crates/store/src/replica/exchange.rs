@@ -129,6 +129,9 @@ impl Replica {
             self.peers[from].sent_before = self.envelopes_sent;
         }
         let peer = &mut self.peers[from];
+        if let Some(sent_at) = self.send_times.sent_at(echo).filter(|_| echo > peer.echo) {
+            peer.trips.note(self.now.saturating_sub(sent_at));
+        }
         (peer.heard_at, peer.is_silent, peer.echo) = (self.now, false, peer.echo.max(echo));
         if peer.standing.is_none_or(|known| known.number < standing.number) {
             peer.standing = Some(standing);
@@ -318,7 +321,7 @@ impl Replica {
         if self.unsaved_identities == 0 {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
-            let (time, stamps) = (self.clock_reading_for(&body), self.stamp_news());
+            let (time, stamps) = (self.clock_reading_for(&body), self.stamp_news_for(to));
             let envelope = Envelope { sender: self.standing(), addressee, body, time, stamps };
             self.outputs.push_back(Output::Send(to, envelope));
         }

@@ -86,6 +86,9 @@ pub struct Attempt<'a> {
     pub size_time: Duration,
     /// As in its gate's [`Verdict`].
     pub places: u16,
+    /// The writer has not heard from the shard lately, so this replica may be long dead. If there
+    /// is no answer after a [pause](crate::PAUSE), a follower should be asked who leads.
+    pub is_out_of_touch: bool,
 }
 
 /// What the caller of [`Writer::poll`] does next.
