@@ -48,6 +48,42 @@ A probe's bytes [once did this for every deferred request](onset.md#each-rule-ta
 
 Sending no notices for brief reads, and granting more of a caller's reads together, gained under a tenth, and are not shipped.
 
+## On a real slice
+
+Spells came in only three traced runs of ten, so these have a stop of all 16 cores for 2 ms, 16 times in 5 s. They are two rounds in turn on an AMD guest, with a tenth of the keys. Steal was up to 1.9%.
+
+| | calls in 2 ms, % | `Busy` | the longest spell, ms |
+|---|---|---|---|
+| before | 93.78, 93.19 | 91,364, 98,747 | 106, 96 |
+| **the changes above** | 99.05, 99.20 | 0, 27 | 30, 28 |
+| those, and a stalled lane is reported only after 200 µs | 99.22, 99.32 | 191, 0 | 23, 19 |
+| those changes, and it is never reported | 84.79, 96.61 | 185,068, 34,305 | **4,901, 961** |
+| that, and busy cores take a lane over after 600 µs | 99.20, 98.89 | 0, 2,129 | 20, 81 |
+| that, but in its place the link is reckoned a fifth slower | 99.35, 99.25 | 0, 0 | 16, 18 |
+| that, but in its place fewer notices, and answers of 4 KB never wait for the link | 99.27, 92.29 | 0, 97,932 | 10, **2,555** |
+
+The stops themselves make about 0.5% of the calls late. None of the last five rows is shipped, since two runs cannot tell them from the second.
+
+## A queue that was too long to drain
+
+The spells of seconds were another stable state. In the longest, sockets waited 79 µs, and the link was 53% used with a queue of 3 µs. Yet 33 responses joined a queue for the link in each millisecond, and found 467 ahead of them. Lanes' locks were held against other cores for 832 µs of each, and 40 calls were lost. That is about one lane's calls.
+
+**Each response that joined or left that queue worked out the allowance of every other.** With some hundreds waiting, that takes as long as the time between two responses. The lane was then always busy, and while the queue was not empty every response had to join it.
+The choice is now among the 16 eldest that are not late, the 16 newest and one late one. It differs only if over 32 are waiting, or if late ones are of several services. An exact order would need a heap for each service, and was not built.
+
+The simulator charges a fixed time for a step, so it cannot show this. The cause is read from the trace and the code. Reports of a stalled lane seem to have hidden it, by sending the lane's reads elsewhere.
+
+## What a good run misses
+
+A run with no spell keeps 91 to 93% of its pages whole, so about 800 calls of three million take over 5 ms. The traced runs without a spell had 19 and 145 reads and ranking calls over even 2 ms. So the rest are writes, of which a run has 7,200.
+
+## What is left
+
+- **What stops all cores.** One traced run had a stop of 1.3 ms in which every core was inside a send, and none was off its CPU. We guess that the hypervisor had stopped the core which held the shaper's lock.
+- **A stop of 2 ms still makes about 1,200 calls late.** Those that have waited 1 ms may not run, and new ones pass them.
+- **Simulated `herd`** with 16 copies on 64 servers still admits and sends back 176 calls of 381,300, where it was 234 and 38 are allowed.
+
 ## Wrong guesses
 
+- **That false reports of a stalled lane fed the spells.** One run had 33,000 reports and 59,000 hedges for them, of which the server ignored 51,000. Without the reports it was worse.
 - **The hot key.** In the simulator it did start the worst spells, since a simulated slice has one shard. The real one has 16, and gave at most 8 hot answers in a run.

@@ -23,6 +23,10 @@ use crate::{Settings, Time};
 /// Messages of this many packets or more are all equal, so that none of them starves.
 const LARGE_PACKETS: f32 = 4.0;
 
+/// A choice is made among so many of the eldest that are not late, and of the newest. If it took
+/// longer for a longer queue, a lane with one could not keep up, even on an idle link.
+const CANDIDATES_AN_END: usize = 16;
+
 /// Where a message's next bytes stand with the link.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Clearance {
@@ -79,6 +83,20 @@ impl SendQueue {
         self.waiters.len()
     }
 
+    /// Those that are late, and the others.
+    fn by_lateness(&self, now: Time) -> (&[Waiter], &[Waiter]) {
+        self.waiters.split_at(self.waiters.partition_point(|it| it.late_at <= now))
+    }
+
+    /// Those that may have the largest allowance, oldest first. The eldest have aged most, and one
+    /// that is small or alone is seen as it joins. The late ones are all equal.
+    fn candidates(&self, now: Time) -> impl DoubleEndedIterator<Item = &Waiter> {
+        let (late, others) = self.by_lateness(now);
+        let (eldest, rest) = others.split_at(others.len().min(CANDIDATES_AN_END));
+        let newest = &rest[rest.len().saturating_sub(CANDIDATES_AN_END)..];
+        late.first().into_iter().chain(eldest).chain(newest)
+    }
+
     /// Whether a message must wait. If so, [`SendQueue::release`] names it once it may go.
     pub(crate) fn holds(
         &mut self,
@@ -123,7 +141,7 @@ impl SendQueue {
         };
         let allowance = waiter.allowance(now, uplink);
         if link_wait <= allowance
-            && self.waiters.iter().all(|it| it.allowance(now, uplink) < allowance)
+            && self.candidates(now).all(|it| it.allowance(now, uplink) < allowance)
         {
             return false;
         }
@@ -143,7 +161,7 @@ impl SendQueue {
 
     /// How long the eldest of a service's messages has waited, of those that are not yet late.
     pub(crate) fn wait(&self, now: Time, service: u32) -> Duration {
-        let eldest = self.waiters.iter().find(|it| it.service == Some(service) && now < it.late_at);
+        let eldest = self.by_lateness(now).1.iter().find(|it| it.service == Some(service));
         eldest.map_or(Duration::ZERO, |it| now - it.since)
     }
 
@@ -160,7 +178,7 @@ impl SendQueue {
             return None;
         }
         let allowance = |waiter: &&Waiter| waiter.allowance(now, uplink(waiter.key));
-        let best = self.waiters.iter().rev().max_by_key(allowance);
+        let best = self.candidates(now).rev().max_by_key(allowance);
         let key = best.filter(|it| uplink(it.key).wait(now) + *ahead <= allowance(it)).map(|it| {
             *ahead += it.transfer_time;
             uplink(it.key).note_aging(now, it.service, it.aging(now).unwrap_or_default());
@@ -172,5 +190,35 @@ impl SendQueue {
             None => now + RECONSIDER_AFTER,
         };
         key.inspect(|&key| self.leave(key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_long_queue_leaves_whole_and_with_few_looks_for_each_message() {
+        let (mut queue, uplink) = (SendQueue::default(), Uplink::default());
+        let at = |micros: usize| Time::from_nanos(1000 * micros as u64);
+        uplink.note_sent(at(0), Duration::from_millis(6));
+        for key in 0..1000 {
+            let service = Some(u32::from(key == 999));
+            let message = Message { key, service, bytes: 4000, ahead_bytes: 0 };
+            let asked = (message, &mut Clearance::Unasked);
+            assert!(queue.holds(at(5 * key), asked, &uplink, &Settings::default()));
+        }
+        let looks = Cell::new(0);
+        let look = |_| {
+            looks.set(looks.get() + 1);
+            &uplink
+        };
+        let release = || queue.release(at(6000), &mut Duration::default(), look);
+        let order = Vec::from_iter(std::iter::from_fn(release));
+        // The neighbour's passes all but the eldest that can be in time. The late ones are last.
+        assert_eq!(order, Vec::from_iter([601, 999].into_iter().chain(602..999).chain(0..601)));
+        assert!(looks.get() <= 40 * order.len(), "{looks:?}");
     }
 }
