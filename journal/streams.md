@@ -62,7 +62,7 @@ So a stream moves about as many bytes as HTTP/2's, for half as much CPU again, a
 
 **Idle streams were the widest gap.** On HTTP/2, 5,000 cost nothing. Here they took 1.0 and 1.4 CPUs in the two processes together, since their calls came evenly and the cores never slept for long. Long waits now end together on a tick of 16 ms, and they took 0.5 to 0.6 in five runs. Those are single runs on a loaded machine. A profile of what is left shows mostly wake-ups, and the transport's timers for calls that last. A unary call's median beside them was unchanged, and its 99th percentile went from about 0.4 to 0.9 ms.
 
-A call through a gateway that has no descriptors now takes about 3 KiB more: 4,000 open ones took 33 MiB, against 22.
+A call through a gateway that has no descriptors now takes about 3 KiB more: 4,000 open ones took 33 MiB, against 22. It is charged as before. A charge for the difference failed a test of the tables, and was taken out.
 
 ## Not done
 
