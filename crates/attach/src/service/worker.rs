@@ -22,7 +22,8 @@ use crate::seat::{Garbled, Seat, Side, TURN_BYTES_FULL};
 
 thread_local! {
     static WORKER: OnceCell<Worker> = const { OnceCell::new() };
-    /// A thread's first use of `WORKER` allocates, to register its destructor. This has none.
+    /// A thread's first use of `WORKER` registers its destructor. That allocates, and takes the
+    /// loader's lock, which a paused worker may hold. This has none.
     static IS_WORKER: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -87,7 +88,7 @@ pub(super) fn add_to_turn(session: &Session, message: &ToHost<'_>) -> bool {
             outbox.messages += 1;
         })
     };
-    WORKER.try_with(add).ok().flatten().is_some()
+    IS_WORKER.get() && WORKER.try_with(add).ok().flatten().is_some()
 }
 
 /// It allocates nothing and takes no lock: only atomics and system calls.
