@@ -57,25 +57,28 @@ Spells came in only three traced runs of ten, so these have a stop of all 16 cor
 | before | 93.78, 93.19 | 91,364, 98,747 | 106, 96 |
 | **the changes above** | 99.05, 99.20 | 0, 27 | 30, 28 |
 | those, and a stalled lane is reported only after 200 µs | 99.22, 99.32 | 191, 0 | 23, 19 |
-| those changes, and it is never reported | 84.79, 96.61 | 185,068, 34,305 | **4,901, 961** |
-| that, and busy cores take a lane over after 600 µs | 99.20, 98.89 | 0, 2,129 | 20, 81 |
-| that, but in its place the link is reckoned a fifth slower | 99.35, 99.25 | 0, 0 | 16, 18 |
-| that, but in its place fewer notices, and answers of 4 KB never wait for the link | 99.27, 92.29 | 0, 97,932 | 10, **2,555** |
+| the changes above, and it is never reported | 84.79, 96.61 | 185,068, 34,305 | **4,901, 961** |
+| never reported, and busy cores take a lane over after 600 µs | 99.20, 98.89 | 0, 2,129 | 20, 81 |
+| never reported, and the link is reckoned a fifth slower | 99.35, 99.25 | 0, 0 | 16, 18 |
+| never reported, with fewer notices, and answers of 4 KB never wait for the link | 99.27, 92.29 | 0, 97,932 | 10, **2,555** |
 
-The stops themselves make about 0.5% of the calls late. None of the last five rows is shipped, since two runs cannot tell them from the second.
+The stops themselves make about 0.5% of the calls late. None of the last five rows is shipped, since two runs do not show any to be better than the second.
 
 ## A queue that was too long to drain
 
 The spells of seconds were another stable state. In the longest, sockets waited 79 µs, and the link was 53% used with a queue of 3 µs. Yet 33 responses joined a queue for the link in each millisecond, and found 467 ahead of them. Lanes' locks were held against other cores for 832 µs of each, and 40 calls were lost. That is about one lane's calls.
 
-**Each response that joined or left that queue worked out the allowance of every other.** With some hundreds waiting, that takes as long as the time between two responses. The lane was then always busy, and while the queue was not empty every response had to join it.
-The choice is now among the 16 eldest that are not late, the 16 newest and one late one. It differs only if over 32 are waiting, or if late ones are of several services. An exact order would need a heap for each service, and was not built.
+So nearly every response of one lane waited there until its deadline. The code has two ways to that, and both are closed.
 
-The simulator charges a fixed time for a step, so it cannot show this. The cause is read from the trace and the code. Reports of a stalled lane seem to have hidden it, by sending the lane's reads elsewhere.
+- **Responses were released only when a lane had nothing else to send.** One that is behind always has a refusal, a notice or a small answer. While the queue is not empty, every other response must join it. Now it is also looked at once it has been left for 400 µs.
+- **A long queue made each step slow.** Each response that joined or left worked out the allowance of every other, and the rest moved up in memory. The choice is now among the 16 eldest that are not late, the 16 newest and one late one. With 467 waiting it takes 0.5 µs, where it took 4.0 with warm caches. An exact order would need a heap for each service, and was not built.
+
+We first blamed the second alone, but 4 µs is too little for a lane that gets a response every 30. **The cause is read from the trace and the code, and the mend has not been timed on a slice.** The simulator has no locks and charges a fixed time for a step, and has not shown this state.
+Reports of a stalled lane seem to have hidden it, by sending the lane's reads elsewhere.
 
 ## What a good run misses
 
-A run with no spell keeps 91 to 93% of its pages whole, so about 800 calls of three million take over 5 ms. The traced runs without a spell had 19 and 145 reads and ranking calls over even 2 ms. So the rest are writes, of which a run has 7,200.
+A run with no spell keeps 91 to 93% of its pages whole, so about 800 calls of three million take over 5 ms. Two traced runs at 2,300 without a spell had 19 and 145 reads and ranking calls over even 2 ms. So we take those to be writes, of which a run has 7,200.
 
 ## What is left
 

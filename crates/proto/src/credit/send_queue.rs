@@ -14,10 +14,11 @@
 //! A message that has waited for 3 ms is late. It has only the lead, and so takes what the others
 //! leave.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Uplink;
-use crate::tuning::{RECONSIDER_AFTER, SEND_AGING_PARTS, UPLINK_LEAD};
+use crate::tuning::{LEASE_MARGIN, RECONSIDER_AFTER, SEND_AGING_PARTS, UPLINK_LEAD};
 use crate::{Settings, Time};
 
 /// Messages of this many packets or more are all equal, so that none of them starves.
@@ -68,13 +69,15 @@ impl Waiter {
 
 /// The messages that wait on one lane, oldest first.
 pub(crate) struct SendQueue {
-    waiters: Vec<Waiter>,
+    waiters: VecDeque<Waiter>,
+    /// When it was last asked to release one.
+    asked_at: Time,
     pub(crate) reconsider_at: Time,
 }
 
 impl Default for SendQueue {
     fn default() -> Self {
-        Self { waiters: Vec::new(), reconsider_at: Time::NEVER }
+        Self { waiters: VecDeque::new(), asked_at: Time::ZERO, reconsider_at: Time::NEVER }
     }
 }
 
@@ -83,18 +86,23 @@ impl SendQueue {
         self.waiters.len()
     }
 
-    /// Those that are late, and the others.
-    fn by_lateness(&self, now: Time) -> (&[Waiter], &[Waiter]) {
-        self.waiters.split_at(self.waiters.partition_point(|it| it.late_at <= now))
+    /// Whether a message has waited for long with no look at the link.
+    pub(crate) fn is_neglected(&self, now: Time) -> bool {
+        self.waiters.front().is_some_and(|it| now - it.since.max(self.asked_at) > LEASE_MARGIN)
+    }
+
+    /// How many of the first are late.
+    fn late(&self, now: Time) -> usize {
+        self.waiters.partition_point(|it| it.late_at <= now)
     }
 
     /// Those that may have the largest allowance, oldest first. The eldest have aged most, and one
     /// that is small or alone is seen as it joins. The late ones are all equal.
     fn candidates(&self, now: Time) -> impl DoubleEndedIterator<Item = &Waiter> {
-        let (late, others) = self.by_lateness(now);
-        let (eldest, rest) = others.split_at(others.len().min(CANDIDATES_AN_END));
-        let newest = &rest[rest.len().saturating_sub(CANDIDATES_AN_END)..];
-        late.first().into_iter().chain(eldest).chain(newest)
+        let (late, len) = (self.late(now), self.len());
+        let eldest = late..len.min(late + CANDIDATES_AN_END);
+        let newest = eldest.end.max(len.saturating_sub(CANDIDATES_AN_END))..len;
+        (0..late.min(1)).chain(eldest).chain(newest).map(|it| &self.waiters[it])
     }
 
     /// Whether a message must wait. If so, [`SendQueue::release`] names it once it may go.
@@ -145,7 +153,7 @@ impl SendQueue {
         {
             return false;
         }
-        self.waiters.push(waiter);
+        self.waiters.push_back(waiter);
         self.reconsider_at = now;
         true
     }
@@ -156,12 +164,12 @@ impl SendQueue {
     }
 
     pub(crate) fn longest_wait(&self, now: Time) -> Duration {
-        self.waiters.first().map_or(Duration::ZERO, |it| now - it.since)
+        self.waiters.front().map_or(Duration::ZERO, |it| now - it.since)
     }
 
     /// How long the eldest of a service's messages has waited, of those that are not yet late.
     pub(crate) fn wait(&self, now: Time, service: u32) -> Duration {
-        let eldest = self.by_lateness(now).1.iter().find(|it| it.service == Some(service));
+        let eldest = self.waiters.range(self.late(now)..).find(|it| it.service == Some(service));
         eldest.map_or(Duration::ZERO, |it| now - it.since)
     }
 
@@ -177,6 +185,7 @@ impl SendQueue {
         if now < self.reconsider_at {
             return None;
         }
+        self.asked_at = now;
         let allowance = |waiter: &&Waiter| waiter.allowance(now, uplink(waiter.key));
         let best = self.candidates(now).rev().max_by_key(allowance);
         let key = best.filter(|it| uplink(it.key).wait(now) + *ahead <= allowance(it)).map(|it| {
@@ -210,6 +219,9 @@ mod tests {
             let asked = (message, &mut Clearance::Unasked);
             assert!(queue.holds(at(5 * key), asked, &uplink, &Settings::default()));
         }
+        assert!(queue.is_neglected(at(5000)));
+        assert_eq!(queue.release(at(5000), &mut Duration::default(), |_| &uplink), None);
+        assert_eq!([5400, 5401].map(|it| queue.is_neglected(at(it))), [false, true]);
         let looks = Cell::new(0);
         let look = |_| {
             looks.set(looks.get() + 1);
