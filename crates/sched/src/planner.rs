@@ -109,7 +109,7 @@ impl Planner {
     /// The next lane that has been left, which the core should visit. On the way it notes a queue
     /// to help with. A scan ends at the first visit that finds work: see [`Self::note_stood_in`].
     pub fn next_left_lane(&mut self, scan: &mut Scan, lanes: &mut impl Lanes) -> Option<usize> {
-        let left_for = if scan.may_leave_it { BUSY_TAKE_OVER_AFTER + Duration::from_micros(oncue_sync::switch!("TAKE")) } else { TAKE_OVER_AFTER };
+        let left_for = if scan.may_leave_it { BUSY_TAKE_OVER_AFTER } else { TAKE_OVER_AFTER };
         while scan.remaining > 0 {
             scan.remaining -= 1;
             scan.lane = if scan.lane + 1 == self.lanes { 0 } else { scan.lane + 1 };

@@ -34,7 +34,6 @@ pub(crate) struct Turn {
     overruns_at: Time,
     has_passed_the_queue: bool,
     lacks_room: bool,
-    has_company: bool,
     runs: Vec<(Target, Duration, Course)>,
     last_service: Option<usize>,
 }
@@ -57,16 +56,8 @@ impl Planner {
 
     /// Says that the core has taken some brief reads.
     #[inline]
-    pub fn begin_brief_turn(&mut self, now: Time, reads: &[Ready]) {
+    pub fn begin_brief_turn(&mut self, now: Time) {
         self.turn.begin(now, None);
-        self.turn.has_company = oncue_sync::switch!("FAIR") == 4 && !reads.iter().all(|it| self.picker.is_over_its_share(it.target.service));
-        let first = reads[0].target.service;
-        self.turn.has_passed_the_queue = match oncue_sync::switch!("FAIR") {
-            0 | 4 => true,
-            1 => false,
-            2 => reads.iter().all(|it| self.picker.is_over_its_share(it.target.service)),
-            _ => reads.iter().all(|it| it.target.service == first),
-        };
     }
 
     /// Judges the next request of the turn.
@@ -82,7 +73,6 @@ impl Planner {
         let is_unfair = || {
             now - request.arrived_at.min(queued_since()) > CONTENDED_AFTER
                 && self.picker.is_over_its_share(request.target.service)
- && !(self.turn.has_company && self.turn.runs.iter().filter(|it| it.0.service == request.target.service).map(|it| it.1).sum::<Duration>() < Duration::from_micros(oncue_sync::switch!("RIDE")))
         };
         let by = too_late_at(request, scheduler.wait_max);
         if now >= by || self.turn.lacks_room {

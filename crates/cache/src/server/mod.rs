@@ -500,7 +500,6 @@ fn check_routes(map: &ShardMap, held: &[Holding], client: &Client) -> Result<(),
 }
 
 fn turn_huge_pages_off() {
-    if oncue_sync::switch!("HUGE") == 1 { return; }
     if let Err(error) = set_thp_disable(true) {
         tracing::warn!("cannot turn huge pages off, so writes may stall as memory grows: {error}");
     }

@@ -121,7 +121,7 @@ impl Core<'_> {
             // After the first turn, the clock has just been read.
             let now = if had_work { self.meter.now() } else { self.meter.lap(Spent::Network) };
             self.keep_home(now);
-            self.planner.begin_brief_turn(now, &reads);
+            self.planner.begin_brief_turn(now);
             let started = reads.drain(..).map(|read| u64::from(self.start(lane, read))).sum();
             self.figures.brief_reads.add(started);
             (self.network.reads, had_work) = (reads, true);
@@ -148,7 +148,7 @@ impl Core<'_> {
             Verdict::Late => JobEnd::Answered(ready.handle, Answer::Busy),
             Verdict::Queue => JobEnd::NotRun(ready),
         };
-        if matches!(end, JobEnd::Answered(..)) { oncue_sync::trace!("late"); } else { oncue_sync::trace!("notrun"); } self.figures.refused_after_admission.add(matches!(end, JobEnd::Answered(..)).into());
+        self.figures.refused_after_admission.add(matches!(end, JobEnd::Answered(..)).into());
         self.network.ends.push(end);
         false
     }

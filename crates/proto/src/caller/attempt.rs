@@ -446,7 +446,7 @@ impl<T> Caller<T> {
             session.unprobed.insert(attempt.number, key);
             return self.ask_for_credit(now, self.attempts[key].session);
         }
-        oncue_sync::trace!("probe"); self.counters.probes += 1;
+        self.counters.probes += 1;
         session.owes_ping |= attempt.response.is_none() && attempt.flight.is_some();
         match &mut attempt.response {
             Some((_, inbound)) => {

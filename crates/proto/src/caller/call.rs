@@ -108,7 +108,7 @@ impl<T> Caller<T> {
             return self.endings.push_back((token, Ending::without_callee()));
         }
         if let Some(why) = call.is_cut_off(now) {
-            if why == Refusal::Overloaded { oncue_sync::trace!("shed_srv"); } else if call.network_cutoff(now) > 0 { oncue_sync::trace!("shed_net"); } else { oncue_sync::trace!("shed_own"); } self.counters.shed += 1;
+            self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
         }
         call.count(self.lane, Event::Arrived(call.priority), 1);
@@ -218,7 +218,7 @@ impl<T> Caller<T> {
             }
             if self.attempts[attempt].probe_at <= now {
                 if let Some(why) = self.lost_to_an_overload(now, key, attempt) {
-                    oncue_sync::trace!("gaveup"); return self.end(key, Ending::Busy(why));
+                    return self.end(key, Ending::Busy(why));
                 }
                 self.on_overdue(now, key, attempt);
             }
@@ -388,7 +388,7 @@ impl<T> Caller<T> {
         if has_hedged {
             let call = &self.calls[key].call;
             call.replicas.origin.estimate(call.method).owe();
-            oncue_sync::trace!("hedge"); self.counters.hedges += 1;
+            self.counters.hedges += 1;
         }
         has_hedged
     }

@@ -14,19 +14,14 @@
 //! A message that has waited for 3 ms is late. It has only the lead, and so takes what the others
 //! leave.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Uplink;
-use crate::tuning::{LEASE_MARGIN, RECONSIDER_AFTER, SEND_AGING_PARTS, UPLINK_LEAD};
+use crate::tuning::{RECONSIDER_AFTER, SEND_AGING_PARTS, UPLINK_LEAD};
 use crate::{Settings, Time};
 
 /// Messages of this many packets or more are all equal, so that none of them starves.
 const LARGE_PACKETS: f32 = 4.0;
-
-/// A choice is made among so many of the eldest that are not late, and of the newest. If it took
-/// longer for a longer queue, a lane with one could not keep up, even on an idle link.
-const CANDIDATES_AN_END: usize = 16;
 
 /// Where a message's next bytes stand with the link.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,40 +64,19 @@ impl Waiter {
 
 /// The messages that wait on one lane, oldest first.
 pub(crate) struct SendQueue {
-    waiters: VecDeque<Waiter>,
-    /// When it was last asked to release one.
-    asked_at: Time,
+    waiters: Vec<Waiter>,
     pub(crate) reconsider_at: Time,
 }
 
 impl Default for SendQueue {
     fn default() -> Self {
-        Self { waiters: VecDeque::new(), asked_at: Time::ZERO, reconsider_at: Time::NEVER }
+        Self { waiters: Vec::new(), reconsider_at: Time::NEVER }
     }
 }
 
 impl SendQueue {
     pub(crate) fn len(&self) -> usize {
         self.waiters.len()
-    }
-
-    /// Whether a message has waited for long with no look at the link.
-    pub(crate) fn is_neglected(&self, now: Time) -> bool {
-        self.waiters.front().is_some_and(|it| now - it.since.max(self.asked_at) > LEASE_MARGIN)
-    }
-
-    /// How many of the first are late.
-    fn late(&self, now: Time) -> usize {
-        self.waiters.partition_point(|it| it.late_at <= now)
-    }
-
-    /// Those that may have the largest allowance, oldest first. The eldest have aged most, and one
-    /// that is small or alone is seen as it joins. The late ones are all equal.
-    fn candidates(&self, now: Time) -> impl DoubleEndedIterator<Item = &Waiter> {
-        let (late, len) = (self.late(now), self.len());
-        let eldest = late..len.min(late + CANDIDATES_AN_END);
-        let newest = eldest.end.max(len.saturating_sub(CANDIDATES_AN_END))..len;
-        (0..late.min(1)).chain(eldest).chain(newest).map(|it| &self.waiters[it])
     }
 
     /// Whether a message must wait. If so, [`SendQueue::release`] names it once it may go.
@@ -149,11 +123,11 @@ impl SendQueue {
         };
         let allowance = waiter.allowance(now, uplink);
         if link_wait <= allowance
-            && self.candidates(now).all(|it| it.allowance(now, uplink) < allowance)
+            && self.waiters.iter().all(|it| it.allowance(now, uplink) < allowance)
         {
             return false;
         }
-        self.waiters.push_back(waiter);
+        self.waiters.push(waiter);
         self.reconsider_at = now;
         true
     }
@@ -164,12 +138,12 @@ impl SendQueue {
     }
 
     pub(crate) fn longest_wait(&self, now: Time) -> Duration {
-        self.waiters.front().map_or(Duration::ZERO, |it| now - it.since)
+        self.waiters.first().map_or(Duration::ZERO, |it| now - it.since)
     }
 
     /// How long the eldest of a service's messages has waited, of those that are not yet late.
     pub(crate) fn wait(&self, now: Time, service: u32) -> Duration {
-        let eldest = self.waiters.range(self.late(now)..).find(|it| it.service == Some(service));
+        let eldest = self.waiters.iter().find(|it| it.service == Some(service) && now < it.late_at);
         eldest.map_or(Duration::ZERO, |it| now - it.since)
     }
 
@@ -185,9 +159,8 @@ impl SendQueue {
         if now < self.reconsider_at {
             return None;
         }
-        self.asked_at = now;
         let allowance = |waiter: &&Waiter| waiter.allowance(now, uplink(waiter.key));
-        let best = self.candidates(now).rev().max_by_key(allowance);
+        let best = self.waiters.iter().rev().max_by_key(allowance);
         let key = best.filter(|it| uplink(it.key).wait(now) + *ahead <= allowance(it)).map(|it| {
             *ahead += it.transfer_time;
             uplink(it.key).note_aging(now, it.service, it.aging(now).unwrap_or_default());
@@ -199,38 +172,5 @@ impl SendQueue {
             None => now + RECONSIDER_AFTER,
         };
         key.inspect(|&key| self.leave(key))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    #[test]
-    fn a_long_queue_leaves_whole_and_with_few_looks_for_each_message() {
-        let (mut queue, uplink) = (SendQueue::default(), Uplink::default());
-        let at = |micros: usize| Time::from_nanos(1000 * micros as u64);
-        uplink.note_sent(at(0), Duration::from_millis(6));
-        for key in 0..1000 {
-            let service = Some(u32::from(key == 999));
-            let message = Message { key, service, bytes: 4000, ahead_bytes: 0 };
-            let asked = (message, &mut Clearance::Unasked);
-            assert!(queue.holds(at(5 * key), asked, &uplink, &Settings::default()));
-        }
-        assert!(queue.is_neglected(at(5000)));
-        assert_eq!(queue.release(at(5000), &mut Duration::default(), |_| &uplink), None);
-        assert_eq!([5400, 5401].map(|it| queue.is_neglected(at(it))), [false, true]);
-        let looks = Cell::new(0);
-        let look = |_| {
-            looks.set(looks.get() + 1);
-            &uplink
-        };
-        let release = || queue.release(at(6000), &mut Duration::default(), look);
-        let order = Vec::from_iter(std::iter::from_fn(release));
-        // The neighbour's passes all but the eldest that can be in time. The late ones are last.
-        assert_eq!(order, Vec::from_iter([601, 999].into_iter().chain(602..999).chain(0..601)));
-        assert!(looks.get() <= 40 * order.len(), "{looks:?}");
     }
 }

@@ -33,10 +33,10 @@ impl Server {
             return;
         }
         self.give_notice(now, key, self.requests[key].granted_by());
-        if oncue_sync::switch!("QUIET") < 2 && !self.is_brief(key) && wait > self.settings.queue_target() {
+        if !self.is_brief(key) && wait > self.settings.queue_target() {
             self.send_soon(now, key);
         }
-        oncue_sync::trace!("defer"); self.counters.deferred += 1;
+        self.counters.deferred += 1;
         self.enqueue(now, key, Class::Deferred, self.requests[key].announced_at);
     }
 
@@ -51,12 +51,12 @@ impl Server {
             }
             Verdict::Redirect { .. } => Reason::Deflected,
             Verdict::Refuse(Reason::Overloaded) => {
-                oncue_sync::trace!("r_over"); self.shedder.note_shed(now, target, priority, self.is_brief(key));
+                self.shedder.note_shed(now, target, priority, self.is_brief(key));
                 Reason::Overloaded
             }
             Verdict::Refuse(reason) => {
                 self.count_as_lost(now, key);
-                oncue_sync::trace!("r_busy"); self.shedder.count(target, Event::Lost, self.requests[key].tail.waiting());
+                self.shedder.count(target, Event::Lost, self.requests[key].tail.waiting());
                 reason
             }
             _ => return false,

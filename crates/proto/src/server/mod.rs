@@ -269,11 +269,6 @@ impl Machine for Server {
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.queue_aside(now);
         self.grant(now);
-        // The link's queue shows only what has been sent, so responses are released once all else
-        // has left. But a lane that is behind always has something else to send.
-        if self.send_queue.is_neglected(now) {
-            self.release_responses(now);
-        }
         self.pack(now, transmit)
             || {
                 self.release_responses(now);

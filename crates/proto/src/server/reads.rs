@@ -142,7 +142,8 @@ impl Server {
         if bytes.len() != read.announce.size as usize || !self.needs_no_record(&read) {
             return false;
         }
-        let inline = self.inline((now, at), &read);
+        let state = State::JustRead { arrived_at: at, inline_work: self.reads.brief_cost };
+        let inline = (self.decide_read(now, &read, state) == Verdict::Run).then_some(Place::Inline);
         let Some(place) = inline.or_else(|| self.find_run((now, at), &read)) else {
             return false;
         };
@@ -164,34 +165,12 @@ impl Server {
             && self.needs_no_record(&read)
             && request.room_bytes == announce.size as usize
             && request.tail.waiting() == 0;
-        let Some(place) = may_join.then(|| self.inline((now, at), &read).filter(|_| oncue_sync::switch!("GIN") == 1).or_else(|| self.find_run((now, at), &read))).flatten() else {
+        let Some(place) = may_join.then(|| self.find_run((now, at), &read)).flatten() else {
             return false;
         };
         let payload = self.requests[key].arriving().inbound.take_bytes();
         self.forget(key);
         self.put_read((now, at), read, payload, place);
-        true
-    }
-
-    fn inline(&self, (now, at): (Time, Time), read: &Read) -> Option<Place> {
-        let own = || self.reads.brief.iter().rev().take_while(|it| it.1 == read.session).map(|it| it.2).sum::<Duration>();
-        let (at, inline_work) = match oncue_sync::switch!("OWN") {
-            0 => (at, self.reads.brief_cost),
-            1 => (at - (self.reads.brief_cost - own()), own()),
-            _ if self.link.busy_cores.get() > 0.9 => (at - (self.reads.brief_cost - own()), own()),
-            _ => (at, self.reads.brief_cost),
-        };
-        let state = State::JustRead { arrived_at: at, inline_work };
-        (self.decide_read(now, read, state) == Verdict::Run).then_some(Place::Inline)
-    }
-
-    pub(super) fn revive(&mut self, (now, at): (Time, Time), key: usize, bytes: &[u8]) -> bool {
-        let request @ &Request { session, announce, announced_at, was_granted, bar, .. } = &self.requests[key];
-        if !request.is_deferred() || bar.is_down() || request.tail.count > 0 || bytes.len() != announce.size as usize || bytes.is_empty() { return false; }
-        let read = Read { session, announce, announced_at, target: request.target(), was_granted, wait: at - announced_at, bar };
-        if !self.needs_no_record(&read) || self.inline((now, at), &read).is_none() { return false; }
-        self.forget(key);
-        self.put_read((now, at), read, bytes.into(), Place::Inline);
         true
     }
 

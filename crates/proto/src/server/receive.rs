@@ -169,7 +169,6 @@ impl Server {
         } else {
             self.fit_claims();
             match self.sessions[session].requests.get(announce.attempt) {
-                Some(key) if oncue_sync::switch!("REV") == 1 && self.revive((now, arrival.at), key, bytes) => return,
                 Some(key) => self.on_probe(now, arrival.at, key),
                 None if announce.attempt < self.sessions[session].floor => {}
                 None if self.remind_of_tail(session, announce.attempt) => {}
@@ -277,7 +276,6 @@ impl Server {
 
     fn answer_with_notice(&mut self, now: Time, key: usize) {
         self.give_notice(now, key, self.requests[key].granted_by());
-        if oncue_sync::switch!("QUIET") >= 1 && self.is_brief(key) { return; }
         self.tell(now, key);
     }
 

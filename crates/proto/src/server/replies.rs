@@ -179,7 +179,7 @@ impl Server {
         let ahead = || self.settings.transfer_time(self.replies.leaving_bytes);
         body.len() <= read.announce.response_grant.min(self.link.window_bytes()) as usize
             && now >= self.sessions[read.session].replied.keeps_answers_until
-            && (body.len() <= self.settings.tiny_bytes().max(oncue_sync::switch!("TINY") as usize)
+            && (body.len() <= self.settings.tiny_bytes()
                 || self.send_queue.len() == 0
                     && self.link.uplink.wait(now) + ahead() <= 3 * UPLINK_LEAD)
     }
@@ -259,7 +259,7 @@ impl Server {
 
     /// Tells a caller that has lost an answer to make a new attempt.
     pub(super) fn report_forgotten(&mut self, now: Time, session: usize, attempt: u64) {
-        oncue_sync::trace!("forgot"); self.sessions[session].replied.keeps_answers_until = now + KEEP_FOR;
+        self.sessions[session].replied.keeps_answers_until = now + KEEP_FOR;
         self.tell_without_record(now, session, Frame::refusal(attempt, Reason::Forgotten));
     }
 

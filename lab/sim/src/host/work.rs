@@ -91,7 +91,7 @@ impl Host {
         self.process.posts[core].attended_at_ns = self.now_ns;
         let state = &mut self.process.cores[core];
         (state.had_work, state.is_serving) = (true, true);
-        state.planner.begin_brief_turn(self.clock.read(self.now_ns), &reads);
+        state.planner.begin_brief_turn(self.clock.read(self.now_ns));
         state.agenda.extend([Step::TakeBrief(lane), Step::SettleBrief, Step::SendBrief(lane)]);
         state.agenda.extend(reads.into_iter().rev().map(|read| Step::Run(lane, read)));
     }

@@ -60,7 +60,7 @@ impl Bounds {
             // with, and for the forecast's error.
             unasked: scale(limit, UNASKED_SHARE),
             // 0.25: the brief reads that one core keeps. More are better spread over the cores.
-            inline_work: target + Duration::from_micros(oncue_sync::switch!("INL")),
+            inline_work: target,
             // 0.15: the work of one job. A neighbour may wait this long for the core, and a core
             // that stalls holds this much. Between two jobs a core spends a few microseconds.
             run_work: RUN_WORK_MAX.min(target),
@@ -275,7 +275,7 @@ impl<F: Forecast> Case<'_, F> {
     fn runs_inline(&self, arrived_at: Time, ahead: Duration) -> bool {
         let (Self { bounds, forecast, .. }, siblings) = (self, self.batch.head.siblings);
         ahead < bounds.inline_work
-            && (self.now - arrived_at) + ahead <= bounds.unasked + Duration::from_micros(oncue_sync::switch!("UNA"))
+            && (self.now - arrived_at) + ahead <= bounds.unasked
             && forecast.runs_inline()
             && (siblings == 0 || forecast.cost() * siblings.into() < bounds.inline_work)
     }
