@@ -4,7 +4,7 @@
 
 A slice of `peak` at 2,000, with 16 copies and bundles, uses about 74% of its cores. Yet [two runs in five](rig-with-copies.md#the-target-is-missed) refused 18,000 to 92,000 calls, in spells of about 100 ms. A server with a spare quarter should be over a stall of 2 ms within 6 more.
 
-The commits from "Trace each millisecond of a slice, for a trial" on have a trace of some 60 events for each millisecond, at both ends and in the simulator, and every option below as a switch.
+The commit "Trace each millisecond of a slice, and try ways to end a spell" has a trace of some 60 events for each millisecond, at both ends and in the simulator, and every option below as a switch.
 
 ## Bundles fell apart
 
