@@ -51,9 +51,9 @@ impl Heat {
     ) -> T {
         let is_hot = self.note((get, now), get.key, item.map_or(0, |item| item.value.len()), 1);
         if is_hot && get.request.stands_for == 0 {
-            return get.send_back(HOT, ranks(), join);
+            oncue_sync::trace!("hotback"); return get.send_back(HOT, ranks(), join);
         }
-        let keep_ms = if is_hot { keep_ms(view, get.key, now) } else { 0 };
+        if is_hot { oncue_sync::trace!("hot", item.map_or(0, |item| item.value.len())); } let keep_ms = if is_hot { keep_ms(view, get.key, now) } else { 0 };
         get.respond_to_keep((view.seen(), item), keep_ms, ranks, join)
     }
 
