@@ -11,7 +11,6 @@
 pub mod explore;
 pub mod plain;
 mod prefetch;
-pub mod trace;
 
 pub use prefetch::{prefetch, prefetch_lines, prefetch_to_change, prefetch_to_write};
 

@@ -64,9 +64,7 @@ impl<'a> Meter<'a> {
             Spent::Transport | Spent::Network => &self.figures.transport_ns,
             Spent::Polling => &self.figures.polling_ns,
         };
-        if !matches!(spent, Spent::Polling) { oncue_sync::trace!("busy", elapsed.as_nanos() / 16, now.as_nanos()); }
-        if elapsed.as_micros() > 500 { match spent { Spent::Handlers => oncue_sync::trace!("st_h", elapsed.as_micros()), Spent::Polling => oncue_sync::trace!("st_p", elapsed.as_micros()), _ => oncue_sync::trace!("st_t", elapsed.as_micros()) } }
- figure.add(elapsed.as_nanos() as u64);
+        figure.add(elapsed.as_nanos() as u64);
         if elapsed <= STALL {
             self.overhead.note(elapsed, matches!(spent, Spent::Handlers | Spent::Transport));
         }
@@ -96,15 +94,7 @@ impl<'a> Meter<'a> {
             let ran = cpu_time - std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
             let ran = ran + std::mem::take(&mut self.lent);
             let awake = std::mem::take(&mut self.awake);
-            if oncue_sync::trace::FOLDER.is_some() {
-            thread_local! { static LAST: std::cell::Cell<[i64; 3]> = const { std::cell::Cell::new([0; 3]) }; }
-            let new = oncue_sync::trace::usage(); let old = LAST.replace(new);
-            if new[0] > old[0] { oncue_sync::trace!("fault", new[0] - old[0]); }
-            if new[1] > old[1] { oncue_sync::trace!("slept", new[1] - old[1]); }
-            if new[2] > old[2] { oncue_sync::trace!("preempt", new[2] - old[2]); }
-            if awake.saturating_sub(ran).as_micros() > 100 { oncue_sync::trace!("off", (awake - ran).as_micros()); }
-        }
- self.presence.note_sample(self.overhead.deduct(ran, awake), awake);
+            self.presence.note_sample(self.overhead.deduct(ran, awake), awake);
         }
     }
 }

@@ -67,7 +67,7 @@ pub(crate) fn run(shared: &Arc<Shared>, index: usize) {
         tracing::warn!(cpu, %error, "cannot pin a core, so it floats; check the cgroup's cpuset");
     }
     THIS_CORE.set(Some(index));
-    if oncue_sync::trace::FOLDER.is_some() { oncue_sync::trace::add(oncue_sync::trace::id("start"), 0, 0); } let mut core = Core::new(shared, index);
+    let mut core = Core::new(shared, index);
     let turns = catch_unwind(AssertUnwindSafe(|| {
         while !shared.dialer.is_stopped() {
             core.turn();

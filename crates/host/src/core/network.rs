@@ -37,10 +37,10 @@ impl Shared {
     fn report_if_stuck(&self, lane: usize, home: usize, arrival: Arrival, datagram: &[u8]) -> u64 {
         let other = if home == lane { (home + 1) % self.lanes.len() } else { home };
         let station = &self.lanes[other].server;
-        if self.lanes[lane].server.is_stuck() && self.lanes[lane].server.stuck_us() >= oncue_sync::switch!("STUCK")
+        if self.lanes[lane].server.is_stuck()
             && let Some(mut server) = station.lock_briefly()
         {
-            oncue_sync::trace!("stuck"); server.report_stalled(arrival, datagram);
+            server.report_stalled(arrival, datagram);
             station.due_by(Time::ZERO);
             return 1 << other;
         }
@@ -68,7 +68,7 @@ impl Core<'_> {
         let Some(mut scan) = scan else { return false };
         while let Some(lane) = self.planner.next_left_lane(&mut scan, &mut shared) {
             if self.attend(lane) {
-                oncue_sync::trace!("takeover"); self.figures.takeovers.add(1);
+                self.figures.takeovers.add(1);
                 self.planner.note_stood_in(lane);
                 return true;
             }
@@ -124,9 +124,9 @@ impl Core<'_> {
         let (now, mut addressed_lanes) = (batch.read_at, 0);
         let has_more = batch.received.len() >= RECEIVES_A_READ;
         for received in &batch.received {
-            oncue_sync::trace!("sock", (now - received.arrival.at).as_micros(), now.as_nanos()); let arrival = Arrival { has_more, ..received.arrival };
+            let arrival = Arrival { has_more, ..received.arrival };
             if let Some(drops @ 1..) = received.drops.map(|total| lane.note_drops(total)) {
-                oncue_sync::trace!("sdrop", drops); self.figures.socket_drops.add(drops.into());
+                self.figures.socket_drops.add(drops.into());
                 shared.dialer.link.note_drops(now);
             }
             for (index, sealed) in batch.datagrams(received).enumerate() {
@@ -263,7 +263,7 @@ impl Core<'_> {
         let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmit;
         let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
             self.restore.exit_if_restored();
-            let t = os::now(); let r = self.port.send(now, lane, sealed); oncue_sync::trace!("send", (os::now() - t).as_micros(), t.as_nanos()); if (os::now() - t).as_micros() > 100 { oncue_sync::trace!("bigsend", (os::now() - t).as_micros()); } r
+            self.port.send(now, lane, sealed)
         });
         if let Err(error) = sent {
             self.note_send_error(now, to, &error);
@@ -282,7 +282,7 @@ impl Core<'_> {
             // The protocol finds the size that fits, and its probes for a larger one end here.
             return self.figures.sends_over_mtu.add(1);
         }
-        oncue_sync::trace!("senderr"); self.figures.send_errors.add(1);
+        self.figures.send_errors.add(1);
         if is_due(&mut self.network.warn_at, now) {
             let advice = match os::is_queue_full(error) {
                 true => "the link is overloaded, or slower than link_gbit says",

@@ -96,7 +96,7 @@ impl<'a> Port<'a> {
     }
 
     fn note_backlog(&self, now: Time) {
-        oncue_sync::trace!("kq"); self.figures.send_backlogs.add(1);
+        self.figures.send_backlogs.add(1);
         self.shared.dialer.link.note_send_backlog(now);
     }
 }

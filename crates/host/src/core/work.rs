@@ -148,7 +148,6 @@ impl Core<'_> {
             Verdict::Late => JobEnd::Answered(ready.handle, Answer::Busy),
             Verdict::Queue => JobEnd::NotRun(ready),
         };
-        if matches!(end, JobEnd::Answered(..)) { oncue_sync::trace!("late"); } else { oncue_sync::trace!("notrun"); }
         self.figures.refused_after_admission.add(matches!(end, JobEnd::Answered(..)).into());
         self.network.ends.push(end);
         false
@@ -211,7 +210,6 @@ impl Core<'_> {
     }
 
     fn count_start(&self, service: usize, waited: Duration) {
-        if service >= 4 { oncue_sync::trace!("rankw", waited.as_micros()); } else { oncue_sync::trace!("readw", waited.as_micros()); }
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
         self.shared.waits[self.index][service].record(waited.as_nanos() as u64);
@@ -227,7 +225,6 @@ impl Core<'_> {
         }
         if let Some(Finished { handle, answer }) = finished {
             self.count_answer(&answer);
- if let Answer::Response(_, body) = &answer && body.len() > 8000 { oncue_sync::trace!("big", body.len()); }
             self.network.ends.push(JobEnd::Answered(handle, answer));
         }
         to - from

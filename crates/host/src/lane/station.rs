@@ -74,7 +74,6 @@ struct Due {
     has_reads: AtomicBool,
     /// How often a core has given up waiting for the lock since it was last taken.
     vain_waits: AtomicUsize,
-    stuck_since: AtomicU64,
 }
 
 impl<M: Half> Station<M> {
@@ -85,7 +84,6 @@ impl<M: Half> Station<M> {
             is_kicked,
             has_reads,
             vain_waits: AtomicUsize::new(0),
- stuck_since: AtomicU64::new(0),
         };
         Self {
             machine: Mutex::new(machine),
@@ -125,9 +123,7 @@ impl<M: Half> Station<M> {
         let spins = if waits < WAITS_TO_STUCK { LOCK_SPINS } else { 1 };
         let machine = lock_briefly(&self.machine, spins);
         let now_waits = if machine.is_some() { 0 } else { WAITS_TO_STUCK.min(waits + 1) };
-        if machine.is_none() { oncue_sync::trace!("vain"); }
         if now_waits != waits {
- if waits == 0 { self.due.stuck_since.store(crate::now().as_nanos(), Relaxed); } else if now_waits == 0 { oncue_sync::trace!("held", (crate::now().as_nanos().saturating_sub(self.due.stuck_since.load(Relaxed))) / 1000); }
             self.due.vain_waits.store(now_waits, Relaxed);
         }
         machine
@@ -137,8 +133,6 @@ impl<M: Half> Station<M> {
     pub(crate) fn is_stuck(&self) -> bool {
         (0..WAITS_TO_STUCK).all(|_| self.lock_briefly().is_none())
     }
-
-    pub(crate) fn stuck_us(&self) -> u64 { crate::now().as_nanos().saturating_sub(self.due.stuck_since.load(Relaxed)) / 1000 }
 
     /// Whether the last cores that wanted the lock found it so.
     pub(crate) fn was_stuck(&self) -> bool {

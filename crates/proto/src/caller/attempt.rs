@@ -155,7 +155,6 @@ impl Attempt {
 
     /// Until now it has waited for its own host, which is no reason to probe.
     pub(super) fn note_first_send(&mut self, now: Time, call: &Call, settings: &Settings) {
-        oncue_sync::trace!("first", (now - call.started_at).as_micros());
         self.progress_at = now;
         // A server may keep an announcement waiting without a word, but only for a short queue.
         let may_be_held =
@@ -447,7 +446,7 @@ impl<T> Caller<T> {
             session.unprobed.insert(attempt.number, key);
             return self.ask_for_credit(now, self.attempts[key].session);
         }
-        oncue_sync::trace!("probe"); self.counters.probes += 1;
+        self.counters.probes += 1;
         session.owes_ping |= attempt.response.is_none() && attempt.flight.is_some();
         match &mut attempt.response {
             Some((_, inbound)) => {

@@ -108,7 +108,7 @@ impl<T> Caller<T> {
             return self.endings.push_back((token, Ending::without_callee()));
         }
         if let Some(why) = call.is_cut_off(now) {
-            if why == Refusal::Overloaded { oncue_sync::trace!("shed_srv"); } else if call.network_cutoff(now) > 0 { oncue_sync::trace!("shed_net"); } else { oncue_sync::trace!("shed_own"); } self.counters.shed += 1;
+            self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
         }
         call.count(self.lane, Event::Arrived(call.priority), 1);
@@ -218,7 +218,7 @@ impl<T> Caller<T> {
             }
             if self.attempts[attempt].probe_at <= now {
                 if let Some(why) = self.lost_to_an_overload(now, key, attempt) {
-                    oncue_sync::trace!("gaveup"); return self.end(key, Ending::Busy(why));
+                    return self.end(key, Ending::Busy(why));
                 }
                 if self.is_stranded(now, key, attempt) {
                     return self.end(key, Ending::Busy(Refusal::Unreachable));
@@ -362,7 +362,7 @@ impl<T> Caller<T> {
         let session = &self.sessions[this.session];
         // Its answer may be waiting unread.
         let is_ours =
-            this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now) || oncue_sync::switch!("READY") > 0 && self.sessions.ready.len() as u64 >= oncue_sync::switch!("READY");
+            this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now);
         // The server is at work on other attempts, and has not come to this one.
         let is_in_turn = (session.newest_heard < this.number || Some(now) < this.delayed_until)
             && now < session.heard_at + this.short_timeout();
@@ -392,7 +392,7 @@ impl<T> Caller<T> {
         if has_hedged {
             let call = &self.calls[key].call;
             call.replicas.origin.estimate(call.method).owe();
-            oncue_sync::trace!("hedge"); self.counters.hedges += 1;
+            self.counters.hedges += 1;
         }
         has_hedged
     }

@@ -33,7 +33,7 @@ impl<T> Caller<T> {
                 && open.attempts.len() == 1
                 && open.attempts_made < ATTEMPTS_MAX;
             if is_wanted {
-                oncue_sync::trace!("detour"); self.counters.hedges += 1;
+                self.counters.hedges += 1;
                 if !self.try_elsewhere(now, call) {
                     self.open_attempt(now, call, replica);
                 }

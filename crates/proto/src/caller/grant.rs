@@ -137,7 +137,7 @@ impl<T> Caller<T> {
         link.note_round_trip(self.sessions.round_trip(attempt.terms.session));
         attempt.is_queued = inbound.wants_grant(link);
         let is_done = !attempt.is_queued;
-        oncue_sync::trace!("cgrant"); self.counters.grants += 1;
+        self.counters.grants += 1;
         self.send(key);
         self.renew_lease(now, key);
         is_done

@@ -105,7 +105,6 @@ impl<T> Caller<T> {
             let lump = rest.split_off(..count).expect("it is a part of them");
             lump.iter().filter(|_| !is_booked).for_each(|&key| self.hold_unbooked(now, key));
         }
-        for _ in 0..self.hold.booked.len() + self.hold.unbooked.len() - held { oncue_sync::trace!("hold"); }
         self.counters.held += (self.hold.booked.len() + self.hold.unbooked.len() - held) as u64;
         fresh.clear();
         self.hold.fresh = fresh;

@@ -193,7 +193,7 @@ impl Estimate {
     /// hedges. However slow the method is, a call with `time_left` has time to ask again.
     pub(super) fn quiet_max(&self, time_left: Duration) -> Duration {
         // A server whose cores are all in long handlers cannot speak until one ends.
-        self.quiet.seconds().max(2 * self.cost()).min(time_left / 3).max(RETRANSMISSION_MARGIN + Duration::from_micros(oncue_sync::switch!("MARGIN")))
+        self.quiet.seconds().max(2 * self.cost()).min(time_left / 3).max(RETRANSMISSION_MARGIN)
     }
 
     /// Zero unless its calls are long.

@@ -42,7 +42,7 @@ impl<T> Caller<T> {
             Packer::new(transmit, &mut session.header, path, padded_bytes.unwrap_or(bytes));
         packer.frame(Frame::MaxDatagram { bytes });
         packer.frame(Frame::MtuProbe { round });
-        oncue_sync::trace!("mtu"); self.counters.mtu_probes += 1;
+        self.counters.mtu_probes += 1;
         if padded_bytes.is_some() {
             packer.pad();
         }

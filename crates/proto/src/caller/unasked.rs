@@ -60,7 +60,7 @@ impl<T> Caller<T> {
         }
         attempt.is_throttled = true;
         session.throttled.insert(attempt.number, key);
-        oncue_sync::trace!("throt"); self.counters.throttled += 1;
+        self.counters.throttled += 1;
         self.ask_for_credit(now, self.attempts[key].session);
     }
 

@@ -68,8 +68,7 @@ impl Downlink {
     ) {
         let state = self.service(target);
         let Some(Sample { cores, gap, .. }) = state.overload.step(now, self, read) else { return };
-        if state.overload.is_present() { oncue_sync::trace!("cutoff", state.overload.cutoff(now)); }
- // Beside an overload, a service has only its fair share for pages that cannot be whole.
+        // Beside an overload, a service has only its fair share for pages that cannot be whole.
         let level = if state.overload.cutoff(now) > 0 {
             LEVEL_MAX
         } else if self.listed().any(|it| it.overload.cutoff(now) > 0) {

@@ -111,7 +111,7 @@ impl Server {
         announce: &Announce,
     ) -> bool {
         if at + announce.timeout <= now {
-            oncue_sync::trace!("expired"); self.counters.expired += 1;
+            self.counters.expired += 1;
             return true;
         }
         // A standby's call was counted where it first came, and in an overload must stay there.
@@ -124,7 +124,7 @@ impl Server {
         if announce.kind == Kind::Hedge
             && (self.backlog.is_present(now) || wait() > self.settings.queue_target())
         {
-            oncue_sync::trace!("hign"); self.counters.hedges_ignored += 1;
+            self.counters.hedges_ignored += 1;
             return true;
         }
         self.note_arrival(now, target, announce);

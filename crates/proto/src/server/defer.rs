@@ -19,8 +19,6 @@ use crate::wire::Reason;
 impl Server {
     /// Drops a request's bytes, and has it wait for its turn if it should.
     pub(super) fn defer(&mut self, now: Time, key: usize) {
-        if self.requests[key].was_granted { oncue_sync::trace!("redo", self.requests[key].announce.size); }
-        if !self.is_brief(key) { oncue_sync::trace!("defrank"); }
         self.hold_bytes(key, 0);
         self.start_afresh(key);
         let request @ &Request { ref announce, announced_at, .. } = &self.requests[key];
@@ -35,10 +33,10 @@ impl Server {
             return;
         }
         self.give_notice(now, key, self.requests[key].granted_by());
-        if oncue_sync::switch!("QUIET") < 2 && !self.is_brief(key) && wait > self.settings.queue_target() {
+        if !self.is_brief(key) && wait > self.settings.queue_target() {
             self.send_soon(now, key);
         }
-        oncue_sync::trace!("defer"); self.counters.deferred += 1;
+        self.counters.deferred += 1;
         self.enqueue(now, key, Class::Deferred, self.requests[key].announced_at);
     }
 
@@ -53,12 +51,12 @@ impl Server {
             }
             Verdict::Redirect { .. } => Reason::Deflected,
             Verdict::Refuse(Reason::Overloaded) => {
-                oncue_sync::trace!("r_over"); self.shedder.note_shed(now, target, priority, self.is_brief(key));
+                self.shedder.note_shed(now, target, priority, self.is_brief(key));
                 Reason::Overloaded
             }
             Verdict::Refuse(reason) => {
                 self.count_as_lost(now, key);
-                oncue_sync::trace!("r_busy"); self.shedder.count(target, Event::Lost, self.requests[key].tail.waiting());
+                self.shedder.count(target, Event::Lost, self.requests[key].tail.waiting());
                 reason
             }
             _ => return false,
@@ -139,11 +137,8 @@ impl Server {
         let target = self.settings.queue_target();
         // Datagrams also wait while their core runs handlers, and a few callers can keep that up
         // for good. So a lane that has emptied its socket has time for a grant now and then.
-        let is_full = self.link.busy_cores.get() > crate::tuning::FULL;
-        let over = match oncue_sync::switch!("OVER") { 0 => target, us => Duration::from_micros(us) };
-        let target = target * (1 + oncue_sync::switch!("THEN") as u32);
-        let has_acted = match self.backlog.is_over(now, over) {
-            false => self.grant_deferred(now) || !(is_full && oncue_sync::switch!("NONOTE") == 1) && self.outbox.hurry_next(),
+        let has_acted = match self.backlog.is_over(now, target) {
+            false => self.grant_deferred(now) || self.outbox.hurry_next(),
             true if self.backlog.is_present(now) || self.outbox.unspared_for(now) < target => false,
             true => self.grant_deferred(now),
         };

@@ -230,7 +230,6 @@ impl Server {
 
 impl Machine for Server {
     fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) {
-        oncue_sync::trace!("in", datagram.len() + 66);
         self.backlog.note_read(now, arrival);
         if self.receive(now, arrival, datagram).is_none() {
             self.counters.ignored += 1;

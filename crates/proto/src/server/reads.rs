@@ -123,7 +123,6 @@ impl Server {
 
     /// Takes back a request that its core has not started. It is queued, or waits at its sender.
     pub fn give_back(&mut self, now: Time, ready: Ready) {
-        oncue_sync::trace!("back");
         let Ready { handle, payload, arrived_at, .. } = ready;
         let Some(Open { read, is_awaited, .. }) = self.close_read(handle) else {
             self.answer(now, handle, Answer::Busy);
@@ -277,7 +276,6 @@ impl Server {
 
     fn put_read(&mut self, (now, at): (Time, Time), mut read: Read, payload: Buffer, place: Place) {
         let Read { session, announce, announced_at, target, .. } = read;
-        if matches!(place, Place::Inline) { oncue_sync::trace!("inline"); } else { oncue_sync::trace!("queued"); }
         self.sessions[session].running += 1;
         self.next_serial += 1;
         let handle = RequestHandle { key: self.reads.open.vacant_key(), serial: self.next_serial };

@@ -179,7 +179,7 @@ impl Server {
         let ahead = || self.settings.transfer_time(self.replies.leaving_bytes);
         body.len() <= read.announce.response_grant.min(self.link.window_bytes()) as usize
             && now >= self.sessions[read.session].replied.keeps_answers_until
-            && (body.len() <= self.settings.tiny_bytes().max(oncue_sync::switch!("TINY") as usize)
+            && (body.len() <= self.settings.tiny_bytes()
                 || self.send_queue.len() == 0
                     && self.link.uplink.wait(now) + ahead() <= 3 * UPLINK_LEAD)
     }
@@ -191,8 +191,6 @@ impl Server {
         body: Buffer,
     ) {
         let &Read { session, ref announce, announced_at, target, wait, .. } = read;
-        if (now - announced_at).as_micros() > 1800 { oncue_sync::trace!("slow", (now - announced_at).as_micros(), oncue_sync::trace::now_ns() - (now - announced_at).as_nanos() as u64); }
-        oncue_sync::trace!("lat", (now - announced_at).as_micros());
         self.shedder.count(target, Event::Served, 1);
         let load = self.shedder.load(target);
         self.tallies.count(Some(target), |tally| {
@@ -261,7 +259,7 @@ impl Server {
 
     /// Tells a caller that has lost an answer to make a new attempt.
     pub(super) fn report_forgotten(&mut self, now: Time, session: usize, attempt: u64) {
-        oncue_sync::trace!("forgot"); self.sessions[session].replied.keeps_answers_until = now + KEEP_FOR;
+        self.sessions[session].replied.keeps_answers_until = now + KEEP_FOR;
         self.tell_without_record(now, session, Frame::refusal(attempt, Reason::Forgotten));
     }
 

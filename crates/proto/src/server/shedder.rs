@@ -82,7 +82,7 @@ impl Shedder {
 
     /// Counts a request that could not start within its `timeout`.
     pub(super) fn note_loss(&self, now: Time, target: Target, timeout: Duration) {
-        oncue_sync::trace!("loss"); self.overload(target).note_loss(now, (&self.link, self.lane), timeout);
+        self.overload(target).note_loss(now, (&self.link, self.lane), timeout);
     }
 
     pub(super) fn count(&self, target: Target, event: Event, calls: u32) {

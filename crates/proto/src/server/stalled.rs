@@ -16,7 +16,7 @@ impl Server {
             Frame::Announce { announce } => announce.kind == Kind::Read,
             _ => matches!(frame, Frame::Data { .. }),
         };
-        if header.server != 0 && (oncue_sync::switch!("SPARE") == 0 || self.link.busy_cores.get() < crate::tuning::FULL)
+        if header.server != 0
             && datagram.len() >= DATAGRAM_BYTES_MIN
             && self.settings.versions.contains(header.version)
             && let Ok(number) = header.number.try_into()

@@ -99,7 +99,6 @@ impl Server {
     }
 
     fn add_to_tail(&mut self, now: Time, key: usize, read: &Read) {
-        oncue_sync::trace!("tail");
         let head = &mut self.requests[key];
         self.sessions.peers.charge(head.account, Table::Records, 0, 1);
         head.tail.count += 1;

@@ -48,7 +48,7 @@ impl Server {
                     self.outbox.send(session, Urgency::Now);
                 }
                 if let Some(bytes) = self.unbooked_out.add(transmit.wire_bytes()) {
-                    oncue_sync::trace!("out", bytes); oncue_sync::trace!("upw", self.link.uplink.wait(now).as_micros()); self.link.uplink.note_sent(now, self.settings.transfer_time(bytes + bytes * oncue_sync::switch!("PACE") as u32 / 100));
+                    self.link.uplink.note_sent(now, self.settings.transfer_time(bytes));
                 }
                 return true;
             }
@@ -125,8 +125,7 @@ impl Server {
                     )
                 {
                     if !was_waiting {
-                        oncue_sync::trace!("upq", self.send_queue.len());
- // That is before its caller would probe or hedge.
+                        // That is before its caller would probe or hedge.
                         let review_at = now + 2 * settings.queue_target();
                         self.timers.set(key, request.forget_at.min(review_at));
                     }

@@ -17,8 +17,6 @@ impl Rota {
         self.keys.is_empty()
     }
 
-    pub(crate) fn len(&self) -> usize { self.keys.len() }
-
     pub(crate) fn join(&mut self, key: usize) {
         if self.starts_waiting(key) {
             self.keys.push_back(key);

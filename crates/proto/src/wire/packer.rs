@@ -81,7 +81,6 @@ pub(crate) struct Packer<'a> {
     limit: usize,
     datagrams_left: usize,
     heads: Heads,
-    mask: u32,
 }
 
 impl<'a> Packer<'a> {
@@ -95,7 +94,7 @@ impl<'a> Packer<'a> {
         (transmit.remote, transmit.local, transmit.is_mtu_lowered) = (remote, local, false);
         (transmit.datagram_bytes, transmit.len) = (datagram_bytes, 0);
         let datagrams_left = DATAGRAMS_MAX.min(TRANSMIT_BYTES_MAX / datagram_bytes);
-        Self { transmit, header, limit: 0, datagrams_left, heads: Heads::default(), mask: 0 }
+        Self { transmit, header, limit: 0, datagrams_left, heads: Heads::default() }
     }
 
     /// Whether one more message's control frames are sure to fit. They take less than a datagram.
@@ -120,8 +119,7 @@ impl<'a> Packer<'a> {
     /// Writes any frame but a message's head.
     #[inline]
     pub(crate) fn frame(&mut self, frame: Frame) {
-        self.mask |= 1 << match frame { Frame::Grant { .. } => 1, Frame::Refuse { .. } => 2, Frame::Data { .. } => 3, Frame::Delayed { .. } => 4, Frame::Running { .. } => 5, Frame::Pong { .. } => 6, Frame::MtuEcho { .. } => 7, _ => 8 };
- assert!(self.make_room(FRAME_BYTES_MAX), "has_room was not checked");
+        assert!(self.make_room(FRAME_BYTES_MAX), "has_room was not checked");
         self.transmit.len += frame.write(&mut self.transmit.storage[self.transmit.len..self.limit]);
     }
 
@@ -129,8 +127,7 @@ impl<'a> Packer<'a> {
     /// starts with. Says how much that was.
     #[inline]
     pub(crate) fn message(&mut self, head: Frame, bytes: &[u8]) -> u32 {
-        self.mask |= 1;
- let has_room = self.make_room(HEAD_BYTES_MAX + PIECE_BYTES_MIN.min(bytes.len()))
+        let has_room = self.make_room(HEAD_BYTES_MAX + PIECE_BYTES_MIN.min(bytes.len()))
             || self.make_room(HEAD_BYTES_MAX);
         assert!(has_room, "has_room was not checked");
         let mut out = &mut self.transmit.storage[self.transmit.len..self.limit];
@@ -186,8 +183,7 @@ impl<'a> Packer<'a> {
 
     /// Closes the last datagram. Returns whether anything was written.
     pub(crate) fn finish(mut self) -> bool {
-        if self.transmit.len > 0 && self.header.direction == Direction::ToCaller { match self.mask.trailing_zeros() { 0 => oncue_sync::trace!("x_ans"), 1 => oncue_sync::trace!("x_grant"), 2 => oncue_sync::trace!("x_refuse"), 3 => oncue_sync::trace!("x_data"), 4 => oncue_sync::trace!("x_notice"), 5 => oncue_sync::trace!("x_running"), 6 => oncue_sync::trace!("x_pong"), 7 => oncue_sync::trace!("x_mtu"), 8 => oncue_sync::trace!("x_other"), _ => {} } }
- if self.transmit.len > 0 {
+        if self.transmit.len > 0 {
             let bytes = self.transmit.datagram_bytes - (self.limit - self.transmit.len);
             let is_padded = self.header.is_short && self.header.direction == Direction::ToServer;
             let padding = if is_padded { RESET_BYTES.saturating_sub(bytes) } else { 0 };

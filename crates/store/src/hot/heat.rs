@@ -51,9 +51,9 @@ impl Heat {
     ) -> T {
         let is_hot = self.note((get, now), get.key, item.map_or(0, |item| item.value.len()), 1);
         if is_hot && get.request.stands_for == 0 {
-            oncue_sync::trace!("hotback"); return get.send_back(HOT, ranks(), join);
+            return get.send_back(HOT, ranks(), join);
         }
-        if is_hot { oncue_sync::trace!("hot", item.map_or(0, |item| item.value.len())); } let keep_ms = if is_hot { keep_ms(view, get.key, now) } else { 0 };
+        let keep_ms = if is_hot { keep_ms(view, get.key, now) } else { 0 };
         get.respond_to_keep((view.seen(), item), keep_ms, ranks, join)
     }
 

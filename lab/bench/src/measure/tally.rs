@@ -109,7 +109,7 @@ impl Tally {
         let Some(tenth) = self.tenth(offer.intended_ns) else { return };
         self.offered += 1;
         if let Some(sent_ns) = sent_ns {
-            oncue_sync::trace!("gen", sent_ns.saturating_sub(offer.intended_ns) / 1000); self.lateness.record(sent_ns.saturating_sub(offer.intended_ns));
+            self.lateness.record(sent_ns.saturating_sub(offer.intended_ns));
         }
         let Some((group, _)) = self.group(offer.class) else { return };
         group.offered += 1;
@@ -125,20 +125,7 @@ impl Tally {
             self.count_wrong(why);
         }
         let Some(tenth) = self.tenth(offer.intended_ns) else { return is_within_slo };
-        if oncue_sync::trace::FOLDER.is_some() {
-            let (at, us) = (oncue_sync::trace::now_ns() - latency_ns, latency_ns / 1000);
-            oncue_sync::trace!("call", us, at);
-            if ending == Ending::Refused { oncue_sync::trace!("refused", us, at); }
-            if !is_within_slo && offer.class != Class::Write { oncue_sync::trace!("m2", us, at); }
-            if !is_right || us > 5000 { match offer.class {
-                Class::Write => oncue_sync::trace!("m5_w", us, at),
-                Class::Service(0) => oncue_sync::trace!("m5_prof", us, at),
-                Class::Service(1..=3) => oncue_sync::trace!("m5_read", us, at),
-                _ => oncue_sync::trace!("m5_rank", us, at),
-            } }
-            if offer.class == Class::Write { oncue_sync::trace!("write", us, at); }
-        }
- self.note_outcome(offer.intended_ns, now_ns);
+        self.note_outcome(offer.intended_ns, now_ns);
         match ending {
             Ending::Right | Ending::Wrong(_) => self.responses += 1,
             Ending::Refused => self.refusals.record(latency_ns),

@@ -51,19 +51,13 @@ pub fn main() -> Result<()> {
     if spec.server.as_ref().is_some_and(|server| server.plays_all) {
         return played::serve(&spec);
     }
-    let role = if spec.builder.is_some() { "b" } else if spec.server.as_ref().is_some_and(|it| it.is_measured) { "s" } else { "" };
- let node = Node::start(&spec)?;
+    let node = Node::start(&spec)?;
     oncue_rig::keep_thread_to(&spec.spare_cores)?;
-    if oncue_sync::switch!("HUGE") == 0 || role != "s" { oncue_rig::stop_taking_huge_pages()?; }
+    oncue_rig::stop_taking_huge_pages()?;
     let (plan, clock, client) = (node.plan.clone(), node.clock.clone(), node.host.client());
     let attached = node.attached.clone();
     let prober = std::thread::spawn(move || {
         let Start { epoch_ns } = receive()?;
-        oncue_rig::stop_taking_huge_pages()?;
-        if role == "s" && let Some(folder) = &*oncue_sync::trace::FOLDER {
-            std::fs::write(format!("{folder}/pid"), std::process::id().to_string())?;
-            std::fs::write(format!("{folder}/smaps"), std::fs::read("/proc/self/smaps_rollup")?)?;
-        }
         attached.start_at(Start { epoch_ns })?;
         clock.start_at(Time::from_nanos(epoch_ns));
         let probes_writes = spec.builder.as_ref().is_some_and(|builder| builder.probes_writes);
@@ -79,9 +73,7 @@ pub fn main() -> Result<()> {
         generator: node.generator.as_deref(),
     };
     let last = reporter.report_until_finished(OUTCOME_LIMIT_NS)?;
-    let epoch = node.clock.epoch().map_or(0, Time::as_nanos);
-    if !role.is_empty() { oncue_sync::trace::dump(role, epoch + node.plan.measure_from_ns(), epoch + node.plan.end_ns()); }
- let write_gaps = prober.join().expect("probing does not panic")?;
+    let write_gaps = prober.join().expect("probing does not panic")?;
     send(&mut stdout(), &Status { write_gaps, ..last })?;
     // Other nodes may still need this one.
     loop {

@@ -192,7 +192,7 @@ impl Host {
             work_ns += hardware.receive_ns + hardware.segment_ns * further_datagrams(&packet);
             let (remote, at) = (address_of_host(packet.from), self.clock.read(packet.at_ns));
             let address = address_of(&packet.bytes).expect("it was steered by its address");
-            if self.index == 0 { oncue_sync::trace!("sock", (now - at).as_micros()); } else { oncue_sync::trace!("bsock", (now - at).as_micros()); } let (machine, _) = lane.half(address.direction);
+            let (machine, _) = lane.half(address.direction);
             for datagram in packet.datagrams() {
                 machine.handle_datagram(
                     now,
@@ -304,7 +304,7 @@ impl Host {
         }
         let loss = world.loss(self.now_ns, [packet.from, packet.to]);
         self.port.send(self.now_ns, packet, loss.map(|loss| (loss, &mut self.random)), wires);
-        if self.index == 0 { oncue_sync::trace!("send"); } self.figures.sends += 1;
+        self.figures.sends += 1;
         work_ns
     }
 }

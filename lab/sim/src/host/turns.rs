@@ -101,8 +101,7 @@ impl Core {
 impl Host {
     /// Takes steps until one costs time, or the core has nothing left to do.
     pub(super) fn run_core(&mut self, core: usize, surroundings: &mut Surroundings) {
-        oncue_sync::trace::SIM_NOW.set(self.now_ns);
- if self.process.posts[core].busy_until_ns.is_none() && !self.wake(core) {
+        if self.process.posts[core].busy_until_ns.is_none() && !self.wake(core) {
             return;
         }
         loop {
@@ -135,7 +134,7 @@ impl Host {
             let state = &mut self.process.cores[core];
             state.presence.note_idle(self.clock.read(self.now_ns), false);
             state.overhead.note(Duration::from_nanos(work_ns), state.is_serving);
-            if self.index == 0 { oncue_sync::trace!("busy", work_ns / 16); } let end_ns = self.cpus[core].finish(self.now_ns, work_ns);
+            let end_ns = self.cpus[core].finish(self.now_ns, work_ns);
             self.process.posts[core].busy_until_ns = Some(end_ns);
             return;
         }

@@ -122,7 +122,7 @@ impl<T> Caller<T> {
             // A sender that stalls between its clock and its send makes one long sample.
             let limit = if delay.has_queue() { Duration::MAX } else { SAMPLE_EVERY };
             signs.queues += queue.min(limit);
-            oncue_sync::trace!("netq", queue.as_micros()); signs.samples += 1;
+            signs.samples += 1;
             signs.dropped += i16::from(delay.is_bloated());
         }
     }
@@ -138,7 +138,7 @@ impl<T> Caller<T> {
         }
         signs.datagrams += 1;
         if lost != 0 {
-            if lost > 0 { oncue_sync::trace!("lost", lost); } else { oncue_sync::trace!("overtaken"); } let lost = lost.clamp(-GAP_MAX, GAP_MAX) as i16;
+            let lost = lost.clamp(-GAP_MAX, GAP_MAX) as i16;
             signs.overtaken += u16::from(lost < 0);
             signs.in_runs += if lost.abs() == 1 { -lost } else { lost };
             // One path that is both longer and lossy looks the same, unless its queue has grown.
