@@ -13,9 +13,14 @@ use crate::world::World;
 pub(crate) const COUNTED: &str = "write-offs, and replicas that went on beside a dead one";
 
 pub(crate) fn run(seed: u64) -> [u64; 2] {
+    run_changed(seed, |_| {})
+}
+
+fn run_changed(seed: u64, change: fn(&mut Plan)) -> [u64; 2] {
     let random = &mut StdRng::seed_from_u64(seed);
     let is_fit = |plan: &Plan| plan.replicas == 3 && !matches!(plan.cache, Cache::Volatile { .. });
-    let plan = std::iter::repeat_with(|| Plan::draw(random.random())).find(is_fit).unwrap();
+    let mut plan = std::iter::repeat_with(|| Plan::draw(random.random())).find(is_fit).unwrap();
+    change(&mut plan);
     let (has_appends, mut run, mut write_offs) = (plan.has_appends, Run::new(plan), 0);
     run.strike_until_the_end(|world, mover| write_offs += strike(world, mover, random));
     tell(&mut run.trial.world, None, |_| true);
@@ -138,7 +143,8 @@ fn a_shard_whose_stayer_dies_as_a_move_ends_goes_on_or_waits_for_just_that_one()
 
 #[test]
 fn a_shard_goes_on_when_a_server_that_died_in_its_move_is_written_off() {
-    run(3_006_243_682);
+    // It failed with all the servers near each other.
+    run_changed(3_006_243_682, |plan| plan.distances = Default::default());
 }
 
 #[test]
