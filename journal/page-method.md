@@ -46,7 +46,7 @@ With rankings of 20 ms and a second for each feed, 12 feeds a second were at lea
 | 16, so that no call is deferred for a slot | 290, 2.2 | 220, 2.5 |
 | 4, with a `core_wait_max` of 100 ms | 180, 1.8 | 220, 2.6 |
 
-The profile is flat. The largest entry is the kernel's switch between threads, and no function of oncue's has 1% of the samples. A call wakes threads four to nine times, since its handler runs on the core and its connection on tokio's threads, and each wake takes 40 to 130 µs on this machine. The suspect was a lane that looks at a deferred request every 20 µs. It is not the main cost: the run without deferrals was no cheaper.
+The profile is flat. The largest entry is the kernel's switch between threads, and no function of oncue's has 1% of the samples. A call wakes threads four to nine times, since its handler runs on the core and its connection on tokio's threads, and each wake takes 40 to 130 µs on a busy machine. The suspect was a lane that looks at a deferred request every 20 µs. It is not the main cost: the run without deferrals was no cheaper.
 
 So the gain lies in fewer wakes. Running the connections on the host's own cores would save about half of them. That was not tried.
 

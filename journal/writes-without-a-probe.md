@@ -38,3 +38,7 @@ Each row is one run of `peak --on sim --copies 16 --seconds 0.05`, on 1,000 serv
 The third row is both a change of rig and the gain. Each builder's last write to each shard is drawn from its rate. With the old rule, 77% of the writes would still have probed, by calculation. The last row also has stamps that are asked of each replica apart, and the question after a millisecond.
 
 **That still misses, by 0.003 points.** By the workload's sizes a quarter of the writes are longer than the prefix of 622 bytes, and so wait for a grant. A whole packet for writes would spare about half of those, but 500 writers at once would then overflow a port. That was not tried.
+
+## Tests
+
+The combined search does not guard the rule: its own writers seldom idle, and with the holding up of expiries deleted, 400 seeds still passed. A model that reviewed the change found that, and wrote a directed test of the store's simulation which fails without it.
