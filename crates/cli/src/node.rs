@@ -3,8 +3,8 @@
 use std::io::{ErrorKind, Write};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
-use anyhow::{Context, Result, anyhow};
-use oncue::{Config, Host, Secret};
+use anyhow::{Context, Result, anyhow, ensure};
+use oncue::{Config, Datapath, Host, Secret};
 use oncue_cache::ShardMap;
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -17,9 +17,21 @@ pub(crate) fn calling_host(
     secret: Secret,
     config: impl FnOnce(SocketAddr) -> Config,
 ) -> Result<Host> {
-    let server = map.servers.first().context("the map has no servers; change --map")?;
-    let config = config((address_facing(server.address)?, 0).into());
+    ensure!(!map.servers.is_empty(), "the map has no servers; change --map");
+    let config = match map.servers.iter().find(|server| server.is_located()) {
+        Some(server) => config((address_facing(server.address)?, 0).into()),
+        None => listen_everywhere(config),
+    };
     Ok(Host::bind(Config { secret, ..config })?.start()?)
+}
+
+/// While no server has an address, their IP version is not known. `[::]` calls both.
+fn listen_everywhere(config: impl FnOnce(SocketAddr) -> Config) -> Config {
+    let config = config((Ipv6Addr::UNSPECIFIED, 0).into());
+    if config.datapath == Datapath::Sockets && is_here(config.listen) {
+        return config;
+    }
+    Config { listen: (Ipv4Addr::UNSPECIFIED, 0).into(), ..config }
 }
 
 /// This machine's address on the way to `server`. Listening there, and not everywhere, keeps a

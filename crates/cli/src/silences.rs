@@ -24,7 +24,11 @@ pub(crate) fn examine<'a>(servers: &[&'a ServerEntry]) -> Vec<(&'a ServerEntry, 
 }
 
 pub(crate) fn describe((server, silence): &(&ServerEntry, Silence)) -> String {
-    format!("{} at {}: {silence}", server.name, server.address)
+    let name = &server.name;
+    match server.host.as_ref().filter(|_| !server.is_located()) {
+        Some(host) => format!("{name}: its name {host} has no address; start it, or check DNS"),
+        None => format!("{name} at {}: {silence}", server.address),
+    }
 }
 
 /// For a command whose call has failed: a server that is deaf to it, if none answers at all.

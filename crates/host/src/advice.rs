@@ -35,7 +35,8 @@ pub(crate) fn on_failed_call() {
 pub(crate) fn on_unheard_server(now: Time, server: SocketAddr, secret: &Secret) {
     static KNOCK_AT_NS: AtomicU64 = AtomicU64::new(0);
     let claim = |at| (at <= now.as_nanos()).then(|| (now + KNOCK_EVERY).as_nanos());
-    if KNOCK_AT_NS.fetch_update(Relaxed, Relaxed, claim).is_err()
+    if silence::is_nowhere(server)
+        || KNOCK_AT_NS.fetch_update(Relaxed, Relaxed, claim).is_err()
         || silence::is_refused(server, Duration::ZERO)
     {
         return;

@@ -70,6 +70,6 @@ pub use runtime::{Runtime, check_services};
 pub use sealed_socket::{SealedSocket, Sealer};
 pub use secret::{Rotation, Secret};
 pub use service_stats::{MethodStats, ServiceStats, StreamStats, Times};
-pub use silence::Silence;
+pub use silence::{Silence, is_nowhere};
 pub use slots::Slots;
 pub use stats::Stats;

@@ -52,6 +52,9 @@ impl Silence {
     /// Finds out, for a host that has not answered. It blocks for up to two seconds. Stop calling
     /// that host first, or one that is dead can seem deaf.
     pub fn of(host: SocketAddr) -> Self {
+        if is_nowhere(host) {
+            return Self::Unreachable;
+        }
         if let Some(version) = wire_version_of(host) {
             return Self::WireVersion(version);
         }
@@ -64,6 +67,14 @@ impl Silence {
             _ => Self::Deaf,
         }
     }
+}
+
+/// Whether it is in 0.0.0.0/8, where no machine is, and so only holds the place of a host whose
+/// address is not known. Such a host is silent, whatever the IP version, and is sent nothing.
+///
+/// 0.0.0.0 itself leads to this machine.
+pub fn is_nowhere(host: SocketAddr) -> bool {
+    matches!(host, SocketAddr::V4(it) if (1..1 << 24).contains(&it.ip().to_bits()))
 }
 
 pub(crate) fn note_wire_version(server: SocketAddr, version: u8) {

@@ -58,7 +58,7 @@ pub use oncue_host::{
     StreamStats, Task, Times, Unanswered, machine_generation, now,
 };
 #[doc(hidden)]
-pub use oncue_host::{is_on_a_core, wake_after_turn};
+pub use oncue_host::{is_nowhere, is_on_a_core, wake_after_turn};
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,
     UnknownChoice,

@@ -96,7 +96,7 @@ impl ServerEntry {
     /// Whether it has had an address. Until its host name first has one, it holds a place in
     /// 0.0.0.0/8, where no machine is.
     pub fn is_located(&self) -> bool {
-        let is_nowhere = matches!(self.address, SocketAddr::V4(it) if it.ip().octets()[0] == 0);
+        let is_nowhere = oncue::is_nowhere(self.address) || self.address.ip().is_unspecified();
         self.host.is_none() || !is_nowhere
     }
 

@@ -19,6 +19,7 @@ mod homes;
 mod hostile;
 mod identity;
 mod kubernetes;
+mod late_names;
 mod late_writes;
 mod logs;
 mod memory;

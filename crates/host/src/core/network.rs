@@ -11,7 +11,7 @@ use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
 use crate::lane::{Ended, Half, JobEnd, JobNews, Station};
-use crate::{Outcome, advice, os};
+use crate::{Outcome, advice, is_nowhere, os};
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -263,7 +263,7 @@ impl Core<'_> {
         let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmit;
         let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
             self.restore.exit_if_restored();
-            self.port.send(now, lane, sealed)
+            if is_nowhere(to) { Ok(()) } else { self.port.send(now, lane, sealed) }
         });
         if let Err(error) = sent {
             self.note_send_error(now, to, &error);

@@ -156,7 +156,7 @@ pub(super) fn share_ip_version(own: SocketAddr, replica: SocketAddr) -> bool {
 fn check_reach(own: SocketAddr, replica: SocketAddr) -> Result<(), Error> {
     let advice = if replica.port() == 0 {
         "give the port that its host listens on"
-    } else if !share_ip_version(own, replica) {
+    } else if !share_ip_version(own, replica) && !crate::is_nowhere(replica) {
         "use one IP version, or listen on [::] for both"
     } else {
         return Ok(());

@@ -173,7 +173,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
         let absence = if survey.denials.contains_key(&server.name) { "denies" } else { "silent" };
         rows.push([
             server.name.clone(),
-            server.address.to_string(),
+            if server.is_located() { server.address.to_string() } else { "-".into() },
             server.domain.clone().unwrap_or("-".into()),
             state,
             counts[index].to_string(),
