@@ -53,15 +53,15 @@ pub(crate) struct Target<'a> {
 }
 
 impl Target<'_> {
-    fn open(&self, headers: HeaderMap, body: Bytes) -> (ByteSender, ByteReceiver) {
+    fn open(&self, headers: HeaderMap, body: Bytes, is_read: bool) -> (ByteSender, ByteReceiver) {
         let head = Envelope { headers, body, ..Envelope::default() };
         let head = Bytes::from_owner(head.encode_request(self.path, false));
-        self.client.open_bytes(self.shard, self.names, head)
+        self.client.open_bytes(self.shard, (self.names, is_read), head)
     }
 
     /// Whether its host says that the method streams. It runs nothing.
     pub(crate) async fn streams(&self) -> Result<bool, Status> {
-        let (_sender, mut receiver) = self.open(HeaderMap::new(), QUESTION);
+        let (_sender, mut receiver) = self.open(HeaderMap::new(), QUESTION, false);
         match poll_fn(|context| receiver.poll_chunk(context)).await {
             Ok(_) => Ok(true),
             Err(StreamError::Error(it)) if it.kind == oncue::ErrorKind::UnknownMethod => Ok(false),
@@ -78,7 +78,8 @@ impl Target<'_> {
     where
         Source: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
-        let ((mut sender, receiver), fault) = (self.open(headers, Bytes::new()), Arc::default());
+        let ((mut sender, receiver), fault) =
+            (self.open(headers, Bytes::new(), is_read), Arc::default());
         let mut body =
             StreamedBody { receiver, first: Bytes::new(), is_read, fault, has_ended: false };
         let fault = Arc::clone(&body.fault);

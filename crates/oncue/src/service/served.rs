@@ -185,6 +185,10 @@ impl Running {
     async fn run(self, handler: Streaming, is_write: bool) {
         let answer = async {
             match AssertUnwindSafe(handler).catch_unwind().await {
+                // `Busy` would tell its caller that it has not run.
+                Ok(Err(Failure::Busy)) if self.0.state.lock().callee.flow.has_written() => {
+                    End::of(Err(Failure::Error("the handler declined after it had sent".into())))
+                }
                 Ok(outcome) => End::of(outcome),
                 Err(panic) => match oncue_host::panicked(&*panic) {
                     Answer::Response(_, text) => {

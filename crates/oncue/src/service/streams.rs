@@ -180,9 +180,16 @@ struct Door {
 
 impl Door {
     fn open(&self, call: &Context, open: Open) -> Result<Opened, Failure> {
-        let Open { method, head, time_left_us, peer } = open;
-        let entry = self.entries.get(&Some(method.clone())).or_else(|| self.entries.get(&None));
-        let (Entry { is_write, accept }, need) = entry
+        let Open { method, head, time_left_us, peer, is_read } = open;
+        let named = self.entries.get(&Some(method.clone()));
+        // A host that knows no methods has only its caller's word.
+        if is_read && named.is_some_and(|(entry, _)| entry.is_write) {
+            let advice = "declare it alike at both ends";
+            let service = self.service;
+            return Err(Failure::NotHere(format!("{service}/{method} is a write; {advice}")));
+        }
+        let (Entry { is_write, accept }, need) = named
+            .or_else(|| self.entries.get(&None))
             .ok_or_else(|| Failure::NotHere(format!("{} has no such stream", self.service)))?;
         if let Some(why) =
             call.principal().and_then(|it| it.denial([self.service, &method], (*need)?))

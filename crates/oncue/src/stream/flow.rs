@@ -331,6 +331,10 @@ impl Flow {
         }
     }
 
+    pub(crate) fn has_written(&self) -> bool {
+        self.outbox.offered() > 0
+    }
+
     pub(crate) fn stopped(&self) -> Option<&StreamError> {
         self.stopped.as_ref()
     }

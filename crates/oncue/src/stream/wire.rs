@@ -38,6 +38,9 @@ pub(crate) struct Open {
     /// The same for all of one process's streams.
     #[prost(fixed64, tag = 4)]
     pub(crate) peer: u64,
+    /// Its caller takes it for a read, and so may open it again when it is lost.
+    #[prost(bool, tag = 5)]
+    pub(crate) is_read: bool,
 }
 
 #[derive(Clone, Copy, Message)]

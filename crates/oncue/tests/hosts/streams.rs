@@ -72,6 +72,26 @@ async fn messages_of_every_size_come_back_in_order_and_their_place_is_freed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_has_run_never_looks_safe_to_open_again() {
+    let pair = Pair::new(echo().handle_stream(UPLOAD, async |_, _, mut responses| {
+        responses.send(1).await?;
+        Err(Failure::Busy)
+    }));
+    let kind_of = |ending| match ending {
+        Err(StreamError::Error(error)) => error.kind,
+        other => panic!("{other:?}"),
+    };
+    let as_read = StreamMethod::<u64, u64>::read("test", "upload");
+    let (_sender, mut receiver) = pair.client.open(&pair.shard, as_read);
+    assert_eq!(kind_of(receiver.recv().await), ErrorKind::UnknownMethod);
+    assert_eq!(stats(&pair.server).started, 0);
+
+    let (_sender, mut receiver) = pair.client.open(&pair.shard, UPLOAD);
+    assert_eq!(receiver.recv().await, Ok(Some(1)));
+    assert_eq!(kind_of(receiver.recv().await), ErrorKind::Service);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_attached_service_streams() {
     if is_in_own_process() {
         let site = Site::new(config());
@@ -169,7 +189,9 @@ async fn a_reader_that_stops_holds_up_its_writer_and_no_call_though_there_is_one
         methods.iter().find(|it| it.name == "stream.pull").unwrap().answered
     };
     wait_until("its pulls have come back empty", || sent.load(SeqCst) > 0 && pulls() > 5);
-    let call = pair.client.call(&pair.shard, ECHO, pattern(3));
+    // A second attempt would be counted too.
+    let once = pair.client.with_hedging(false).with_retries(false);
+    let call = once.call(&pair.shard, ECHO, pattern(3));
     assert_eq!(call.await, Outcome::Response(Ok(pattern(3))));
     assert!(sent.load(SeqCst) < 100_000, "{sent:?}");
     assert_eq!(pair.server.stats().services[0].latency.counts.iter().sum::<u64>(), 1);

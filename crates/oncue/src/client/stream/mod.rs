@@ -39,7 +39,7 @@ impl Client {
     ) -> (Sender<Request>, Receiver<Response>) {
         make_streams_known(method.service);
         let (sender, receiver) =
-            self.open_bytes(shard, [method.service, method.name], Bytes::new());
+            self.open_bytes(shard, ([method.service, method.name], !method.is_write), Bytes::new());
         (Sender::new(sender, method.request), Receiver::new(receiver, method.response))
     }
 
@@ -63,7 +63,7 @@ impl Client {
     pub fn open_bytes(
         &self,
         shard: &Shard,
-        [service, method]: [&str; 2],
+        ([service, method], is_read): ([&str; 2], bool),
         head: Bytes,
     ) -> (ByteSender, ByteReceiver) {
         let [open, push, pull] =
@@ -81,7 +81,7 @@ impl Client {
             pull,
         });
         calling.step(|caller, now| caller.on_time(now));
-        let request = Open { method: method.into(), head, ..Open::default() };
+        let request = Open { method: method.into(), head, is_read, ..Open::default() };
         Search::start(Arc::clone(&calling), client, shard, (open, request), self.deadline);
         (ByteSender::new(Arc::clone(&calling) as _), ByteReceiver::new(calling))
     }
