@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::gaps::Gaps;
-use super::notes::PartialNote;
+use super::notes::PartialNotes;
 use super::outbox::Outbox;
 use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
@@ -74,7 +74,7 @@ pub(super) struct Session {
     pub(super) heard_at: Time,
     pub(super) seen: Seen,
     pub(super) mtu: PathMtu,
-    pub(super) partial_note: Option<Box<PartialNote>>,
+    pub(super) partial_notes: Option<Box<PartialNotes>>,
     pub(super) peer: usize,
     is_due_a_trim: bool,
 }
@@ -273,7 +273,7 @@ impl Sessions {
             heard_at: now,
             seen: Seen::default(),
             mtu: PathMtu::default(),
-            partial_note: None,
+            partial_notes: None,
             peer: self.peers.add_session(path.0.ip()),
             is_due_a_trim: false,
         });

@@ -45,6 +45,25 @@ fn a_note_of_any_size_comes_whole_and_once_and_is_not_answered() {
 }
 
 #[test]
+fn notes_come_whole_although_their_pieces_overtake_each_other() {
+    let mut random = StdRng::seed_from_u64(1);
+    for mtu in [576, 1500, 9000] {
+        let mut world = bound(Settings { mtu, ..Settings::default() });
+        for sizes in [&[NOTE_BYTES_MAX][..], &[2000, 2000, 2000, 100, 4000]].repeat(50) {
+            let mut draw = |&size| Vec::from_iter((0..size).map(|_| random.random::<u8>()));
+            let mut notes = Vec::from_iter(sizes.iter().map(&mut draw));
+            let mut datagrams =
+                Vec::from_iter(notes.iter().flat_map(|note| pack(&mut world, note).unwrap()));
+            datagrams.shuffle(&mut random);
+            let mut delivered = deliver(&mut world, datagrams);
+            notes.sort();
+            delivered.sort();
+            assert!(delivered == notes, "{sizes:?} at an MTU of {mtu}");
+        }
+    }
+}
+
+#[test]
 fn the_pieces_of_two_notes_are_never_joined() {
     let (mut world, mut random) = (bound(Settings::default()), StdRng::seed_from_u64(1));
     let datagrams = (0..=255).flat_map(|fill| pack(&mut world, &[fill; 2000]).unwrap());
