@@ -4,6 +4,7 @@ This is open. It costs time, and no data.
 
 **How it showed.** Among four servers, `cluster replace s3 s6` had just begun when all were stopped, copied and put back. The shard on s0, s1 and s2 stayed stopped, since its record was "lost on s6". No disk was lost, and s3 ran with its records.
 A plain power cut does the same, and so does one before s6 has first started. One that came 3 s after that start did not, nor did one among five servers.
+Among three servers it takes no power cut. If one dies and another reboots, `replace` leaves every shard stopped in the same way, until the heir is drained.
 
 **Who found it.** A model that tested the operator's tools, on real processes.
 

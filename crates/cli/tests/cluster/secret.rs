@@ -6,9 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use nix::sys::signal::Signal;
+use oncue::Silence;
 use oncue_proto::{Keys, MethodId};
-use oncue_rig::Scratch;
-use oncue_testing::wait_until;
+use oncue_rig::{Link, Network, Role, Scratch};
+use oncue_testing::{Need, require, wait_until};
 
 use crate::errors::assert_advises;
 use crate::support::{Cluster, is_gone, kill, oncue, printed, respawn, signal};
@@ -68,6 +69,28 @@ fn a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out() {
     wait_until("the old secret is shut out", || {
         !oncue(&[&get[..], &[&old, "--timeout-ms=200"]].concat()).status.success()
     });
+}
+
+#[test]
+#[ignore = "known bug: a-dead-server-passes-for-a-deaf-one"]
+fn a_dead_server_that_others_on_this_machine_call_is_not_taken_for_deaf() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let network = Network::shaped(&Link::default(), &[Role::Host; 2]).unwrap();
+    let (own, dead) = (&network.nodes()[0], (network.nodes()[1].ip(), 7400).into());
+    let caller = own.enter(|| UdpSocket::bind("0.0.0.0:0")).unwrap().unwrap();
+    let call = || _ = caller.send_to(&[0], dead);
+    (0..100).for_each(|_| call());
+    let silence = std::thread::scope(|scope| {
+        let examiner = scope.spawn(|| own.enter(|| Silence::of(dead)).unwrap());
+        wait_until("it is examined", || {
+            call();
+            examiner.is_finished()
+        });
+        examiner.join().unwrap()
+    });
+    assert_ne!(silence, Silence::Deaf);
 }
 
 #[test]
