@@ -1,10 +1,15 @@
 //! How a replica is doing, and what stands in its way.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use super::recovery_election::is_in_doubt;
+use super::recovery_election::{Attendance, is_in_doubt};
 use super::{Disk, Replica, raft_id};
 use crate::{Epoch, Roster, Time};
+
+/// Replicas that can elect a leader have done so by then.
+const ELECTIONS_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// How a replica is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -181,6 +186,14 @@ impl Replica {
         commits.fold(self.node.raft.raft_log.committed, u64::max)
     }
 
+    /// In a move's last step a newcomer stands in for an absent stayer, but one that has restarted
+    /// cannot vote until that stayer has confirmed its start. Only the lack of a leader shows it.
+    fn is_move_stuck_without_a_member(&self, attendance: &Attendance) -> bool {
+        self.is_joint()
+            && attendance.len() <= self.awaited_ranks().count()
+            && !self.is_led_within(ELECTIONS_TIME_MAX)
+    }
+
     fn problem(&self, ready: bool) -> Option<Problem> {
         let attendance = self.attendance();
         let healthy = self.has_healthy_majority(&attendance);
@@ -232,6 +245,8 @@ impl Replica {
             Some(Problem::SnapshotsBehind)
         } else if !ready && self.is_shard_too_large() {
             Some(Problem::MemoryFull)
+        } else if !ready && self.is_move_stuck_without_a_member(&attendance) {
+            Some(Problem::WaitingFor(absent.collect()))
         } else if !ready {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {
