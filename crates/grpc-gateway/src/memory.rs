@@ -4,12 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+/// What a stream may always leave unread. Each frame is unread for a moment, and the uploads that
+/// have filled the memory must not end a conversation of short messages.
+const UNREAD_BYTES_MIN: usize = 8 << 10;
+
 /// What all connections hold.
 pub(crate) struct Memory {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
     /// The part of that which is for [tables](crate::tables).
     table_bytes: AtomicUsize,
+    /// The part which is for streams, and so may stay for hours.
+    stream_bytes: AtomicUsize,
 }
 
 /// What one connection holds.
@@ -26,13 +32,14 @@ pub(crate) struct Account {
 pub(crate) struct Charge {
     account: Arc<Account>,
     bytes: AtomicUsize,
-    /// Whether it stands for one of its connection's streams.
+    /// Whether it stands for one of its connection's streams. If not, it is in `stream_bytes`.
     is_counted: bool,
 }
 
 impl Memory {
     pub(crate) fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: AtomicUsize::new(0), table_bytes: AtomicUsize::new(0) }
+        let (used_bytes, table_bytes, stream_bytes) = Default::default();
+        Self { limit_bytes, used_bytes, table_bytes, stream_bytes }
     }
 
     pub(crate) fn used_bytes(&self) -> usize {
@@ -93,7 +100,7 @@ impl Account {
     /// Whether it is charged for tables, and the memory is as good as full, mostly with those. The
     /// calls that keep their connections open may have taken the rest.
     pub(crate) fn shuts_all_out(&self) -> bool {
-        let Memory { limit_bytes, used_bytes, table_bytes } = &*self.memory;
+        let Memory { limit_bytes, used_bytes, table_bytes, .. } = &*self.memory;
         let is_full = used_bytes.load(Relaxed) > limit_bytes - limit_bytes / 256
             && table_bytes.load(Relaxed) > limit_bytes / 4 * 3;
         is_full && self.table_bytes.load(Relaxed) > 0
@@ -112,7 +119,7 @@ impl Charge {
         Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: true }
     }
 
-    /// One for a call that has another.
+    /// One for a call that may stream, which has another.
     pub(crate) fn aside(account: &Arc<Account>) -> Self {
         Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: false }
     }
@@ -123,6 +130,9 @@ impl Charge {
         if let Ok(held) = self.bytes.fetch_update(Relaxed, Relaxed, less) {
             self.account.held_bytes.fetch_sub(held.min(bytes), Relaxed);
             self.account.memory.used_bytes.fetch_sub(held.min(bytes), Relaxed);
+            if !self.is_counted {
+                self.account.memory.stream_bytes.fetch_sub(held.min(bytes), Relaxed);
+            }
         }
     }
 
@@ -137,8 +147,20 @@ impl Charge {
         self.add(bytes, 2 * self.account.memory.limit_bytes)
     }
 
+    /// Streams leave a quarter of the memory to calls, whatever their handlers leave unread. Calls
+    /// soon end, so a burst of those ends no stream.
+    pub(crate) fn add_to_unread(&self, bytes: usize) -> bool {
+        let Memory { limit_bytes, stream_bytes, .. } = &*self.account.memory;
+        self.add_to_response(bytes)
+            && (stream_bytes.load(Relaxed) <= limit_bytes / 4 * 3
+                || self.bytes.load(Relaxed) <= UNREAD_BYTES_MIN)
+    }
+
     fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
         // In this order, so that nothing is given back before the account has it.
+        if !self.is_counted {
+            self.account.memory.stream_bytes.fetch_add(bytes, Relaxed);
+        }
         let has_room = self.account.add(bytes, limit_bytes);
         self.bytes.fetch_add(bytes, Relaxed);
         has_room
@@ -165,5 +187,17 @@ mod tests {
             account.shuts_all_out()
         };
         assert_eq!([(500, 499), (990, 0), (990, 9)].map(shuts_out), [false, false, true]);
+    }
+
+    #[test]
+    fn unread_uploads_end_neither_for_calls_nor_a_stream_of_short_messages() {
+        let memory = Arc::new(Memory::new(4 << 20));
+        let account = || Arc::new(Account::new(&memory));
+        let (call, upload) = (Charge::new(&account()), Charge::aside(&account()));
+        assert!(call.add_to_request(1 << 20) && upload.add_to_unread(3 << 20));
+        assert!(Charge::aside(&account()).add_to_unread(1000));
+        assert!(!upload.add_to_unread(1));
+        upload.give_back(2 << 20);
+        assert!(upload.add_to_unread(1 << 20));
     }
 }

@@ -56,7 +56,7 @@ impl Streams {
         } else if head.kind == DATA && !self.is_empty() {
             let passage = self.paced.lock().get(&head.stream).and_then(Weak::upgrade);
             if let Some(it) =
-                passage.filter(|it| !it.unread.add_to_response(FRAME_BYTES + head.length))
+                passage.filter(|it| !it.unread.add_to_unread(FRAME_BYTES + head.length))
             {
                 it.state.send_modify(|state| state.has_overflowed = true);
             }

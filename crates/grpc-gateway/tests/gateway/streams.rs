@@ -79,6 +79,34 @@ async fn unread_frames_of_one_byte_end_their_stream_before_they_fill_the_gateway
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uploads_that_are_not_read_leave_room_for_other_clients_calls() {
+    const LIMIT_BYTES: usize = 8 << 20;
+    let site = Site::new(None, Limits { buffer_bytes: LIMIT_BYTES, ..Limits::default() }).await;
+    let mut open = Vec::new();
+    // All are open before any sends, since new ones would be refused.
+    for _ in 0..20 {
+        let (raw, _) = site.raw().await;
+        let request = http::Request::post("http://gateway/notes.Notes/Chat");
+        let request = request.header("content-type", "application/grpc").body(()).unwrap();
+        let mut sender = raw.0.ready().await.unwrap();
+        let (response, body) = sender.send_request(request, false).unwrap();
+        open.push((sender, response.await.unwrap(), body));
+    }
+    open.iter_mut().for_each(|(.., body)| body.send_data(vec![0; 4 << 20].into(), false).unwrap());
+    let ends = open
+        .iter_mut()
+        .map(|(_, response, _)| poll_fn(|context| response.body_mut().poll_trailers(context)));
+    // Each would hold a megabyte, so over half of them must end.
+    let ends = stream::FuturesUnordered::from_iter(ends)
+        .take(14)
+        .map(|trailers| Code::from_bytes(trailers.unwrap().unwrap()["grpc-status"].as_bytes()));
+    let ends = tokio::time::timeout(Duration::from_secs(60), ends.collect::<Vec<_>>()).await;
+    assert_eq!(ends.expect("too few have ended"), [Code::ResourceExhausted; 14]);
+    wait_until("theirs is given back", || buffer_bytes(&site) < LIMIT_BYTES / 8 * 7);
+    site.client(None).get(note(100_000)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn streams_are_refused_while_calls_still_have_room() {
     let site = Site::new(None, Limits { buffer_bytes: 1 << 20, ..Limits::default() }).await;
     let mut open = Vec::new();
