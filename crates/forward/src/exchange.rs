@@ -170,8 +170,19 @@ impl Connection {
         Self::open_with(address, STREAM_WINDOW_BYTES).await
     }
 
-    /// The same, with this window for each call's response.
-    pub(crate) async fn open_with(address: SocketAddr, window_bytes: u32) -> Opened {
+    /// The same, but waits for the server's settings, which come before the answer to a ping.
+    pub(crate) async fn greet(address: SocketAddr, window_bytes: u32) -> Opened {
+        let (connection, mut driver) = Self::open_with(address, window_bytes).await?;
+        let mut pings = driver.ping_pong().expect("nothing else pings");
+        tokio::select! {
+            pong = pings.ping(h2::Ping::opaque()) => pong?,
+            _ = &mut driver => return Err("it has closed the connection".into()),
+        };
+        Ok((connection, driver))
+    }
+
+    /// `window_bytes` is for each call's response.
+    async fn open_with(address: SocketAddr, window_bytes: u32) -> Opened {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let mut builder = h2::client::Builder::new();

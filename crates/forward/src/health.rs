@@ -115,6 +115,7 @@ impl Keeper {
         let (code, status) = tokio::select! {
             answer = asking => answer?,
             never = self.watch_for_pause() => match never {},
+            never = self.watch_for_freeze() => match never {},
         };
         Ok(match code {
             Code::Ok if status == Some(SERVING) => Ok(()),
@@ -136,6 +137,17 @@ impl Keeper {
             if self.pool.pause_if_silent(self.index, since) {
                 let (service, address) = (self.pool.name, self.pool.addresses[self.index]);
                 tracing::info!(service, %address, "the server is silent, and gets no calls until it answers");
+            }
+        }
+    }
+
+    /// A stream has no deadline, so its client would wait at a frozen process for ever.
+    async fn watch_for_freeze(&self) -> std::convert::Infallible {
+        let (service, address) = (self.pool.name, self.pool.addresses[self.index]);
+        loop {
+            sleep(PAUSED_AFTER).await;
+            if self.pool.lines[self.index].cut_if_frozen(address).await {
+                tracing::warn!(service, %address, "the server has frozen, so its streams are ended; see its log");
             }
         }
     }

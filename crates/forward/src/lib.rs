@@ -14,6 +14,8 @@ mod exchange;
 mod health;
 mod pool;
 mod relay;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -109,8 +111,7 @@ impl Forwarder {
         // The first try may only find that a line has closed.
         for index in self.pool.takers_of_streams().into_iter().flat_map(|it| [it, it]) {
             let (name, address) = (self.name(), self.pool.addresses[index]);
-            let line = call.is_ordinary().then(|| self.pool.lines[index].choose());
-            let Some(relay) = line.unwrap_or_default().open(address, &call).await else { continue };
+            let Some(relay) = self.pool.lines[index].open(address, &call).await else { continue };
             let status_of = move |fault| match fault {
                 _ if oncue::now() >= deadline => Status::deadline_exceeded("the stream is late"),
                 Fault::Lost(what) if is_read => {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::ResponseFuture;
@@ -17,8 +18,9 @@ use h2::{Reason, RecvStream, SendStream};
 use http::{HeaderMap, Response};
 use http_body::{Body, Frame};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tonic::Status;
 
 use crate::exchange::{Call, Connection, Fault, check_details};
@@ -27,57 +29,91 @@ use crate::exchange::{Call, Connection, Fault, check_details};
 const WINDOW_BYTES: u32 = 256 << 10;
 /// HTTP/2 advises servers to take at least this many on a connection.
 const STREAMS_A_LINE_MAX: usize = 100;
+/// As long as any stream waits for its other side.
+const FROZEN_AFTER: Duration = Duration::from_secs(5);
 
 /// A connection for streams. Each of them holds a reference.
 #[derive(Default)]
-pub(crate) struct Line {
+struct Line {
     connection: OnceCell<Option<Connection>>,
     takes_no_more: Arc<AtomicBool>,
 }
 
 impl Line {
-    fn has_room(self: &Arc<Self>) -> bool {
+    fn places(&self) -> usize {
         let connection = self.connection.get().and_then(Option::as_ref);
-        let places = connection.map_or(usize::MAX, Connection::streams_max);
-        Arc::strong_count(self) <= places.min(STREAMS_A_LINE_MAX)
+        connection.map_or(usize::MAX, Connection::streams_max).clamp(1, STREAMS_A_LINE_MAX)
     }
 
-    /// Sends a call's metadata. If this fails, the call has not run.
-    pub(crate) async fn open(self: Arc<Self>, address: SocketAddr, call: &Call) -> Option<Relay> {
-        let connect = async || {
-            let (connection, driver) = Connection::open_with(address, WINDOW_BYTES).await.ok()?;
-            let takes_no_more = Arc::clone(&self.takes_no_more);
-            tokio::spawn(async move {
-                let _ = driver.await;
-                takes_no_more.store(true, Relaxed);
-            });
-            Some(connection)
+    /// The streams that have it or wait for it. The list of lines has a reference too.
+    fn streams(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self) - 1
+    }
+
+    /// Returns once the server has said how many streams it takes, since it resets any beyond that.
+    async fn connect(&self, address: SocketAddr, cuts: &watch::Sender<()>) -> Option<Connection> {
+        let (mut cut, takes_no_more) = (cuts.subscribe(), Arc::clone(&self.takes_no_more));
+        let (connection, driver) = tokio::select! {
+            greeted = Connection::greet(address, WINDOW_BYTES) => greeted.ok()?,
+            _ = cut.changed() => return None,
         };
-        let opened =
-            self.connection.get_or_init(connect).await.as_ref().and_then(|it| it.open_stream(call));
-        self.takes_no_more.fetch_or(opened.is_none(), Relaxed);
-        opened.map(|(response, request)| Relay { response, request, line: self })
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = driver => {}
+                Ok(()) = cut.changed() => {}
+            }
+            takes_no_more.store(true, Relaxed);
+        });
+        Some(connection)
     }
 }
 
 /// One process's lines.
 #[derive(Default)]
-pub(crate) struct Lines(Mutex<Vec<Arc<Line>>>);
+pub(crate) struct Lines {
+    shared: Mutex<Vec<Arc<Line>>>,
+    /// Each connection listens, also one that a stream has to itself.
+    cuts: watch::Sender<()>,
+}
 
 impl Lines {
     pub(crate) fn streams(&self) -> usize {
-        self.0.lock().iter().map(|line| Arc::strong_count(line) - 1).sum()
+        self.shared.lock().iter().map(Line::streams).sum()
+    }
+
+    /// Sends a call's metadata. If this fails, the call has not run.
+    pub(crate) async fn open(&self, address: SocketAddr, call: &Call) -> Option<Relay> {
+        loop {
+            let line = if call.is_ordinary() { self.choose() } else { Arc::default() };
+            let connection =
+                line.connection.get_or_init(|| line.connect(address, &self.cuts)).await;
+            // More may have chosen it than its server has turned out to take.
+            if line.streams() <= line.places() {
+                let opened = connection.as_ref().and_then(|it| it.open_stream(call));
+                line.takes_no_more.fetch_or(opened.is_none(), Relaxed);
+                return opened.map(|(response, request)| Relay { response, request, line });
+            }
+        }
+    }
+
+    /// Ends all streams, unless the process greets a new connection in time. Its library does that
+    /// however busy its handlers are. Pings on the lines would have many servers close those.
+    pub(crate) async fn cut_if_frozen(&self, address: SocketAddr) -> bool {
+        !self.cuts.is_closed()
+            && timeout(FROZEN_AFTER, Connection::greet(address, WINDOW_BYTES)).await.is_err()
+            && self.cuts.send(()).is_ok()
     }
 
     /// One that has room. The others close once they are idle.
-    pub(crate) fn choose(&self) -> Arc<Line> {
-        let mut lines = self.0.lock();
+    fn choose(&self) -> Arc<Line> {
+        let mut lines = self.shared.lock();
         lines.retain(|line| !line.takes_no_more.load(Relaxed));
-        let chosen = lines.iter().find(|line| line.has_room()).cloned().unwrap_or_else(|| {
-            lines.push(Arc::default());
-            Arc::clone(&lines[lines.len() - 1])
-        });
-        lines.retain(|line| Arc::strong_count(line) > 1);
+        let chosen =
+            lines.iter().find(|it| it.streams() < it.places()).cloned().unwrap_or_else(|| {
+                lines.push(Arc::default());
+                Arc::clone(&lines[lines.len() - 1])
+            });
+        lines.retain(|line| line.streams() > 0);
         chosen
     }
 }
