@@ -1,6 +1,6 @@
 # Streams opened before a server's limit was known
 
-**How it showed.** Of 40 write streams that were opened together to a forwarded Go server with `MaxConcurrentStreams(10)`, 9 to 17 ended as `INTERNAL`. None of those had run.
+**How it showed.** Of 40 write streams that were opened together to a forwarded Go server with `MaxConcurrentStreams(10)`, 9 to 17 ended as `INTERNAL`. None of those had run. Of 30 watches, 7 failed so and 3 waited for good behind the others.
 
 **Cause.** Up to 100 streams waited for a new connection, and were all sent before the server's settings had come. The server reset the excess with `REFUSED_STREAM`. That cannot be retried, since gRPC's C core also uses it for calls that have run.
 

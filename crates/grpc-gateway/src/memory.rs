@@ -46,9 +46,10 @@ impl Memory {
         self.used_bytes.load(Relaxed)
     }
 
-    /// Whether responses that nobody takes should make way, before calls have to be refused.
+    /// Whether responses that nobody takes should make way, before calls have to be refused. That
+    /// is once half of what streams leave is in use, since idle ones may keep half for good.
     pub(crate) fn is_short(&self) -> bool {
-        self.used_bytes() > self.limit_bytes / 2
+        self.used_bytes() > self.limit_bytes.midpoint(self.stream_bytes.load(Relaxed))
     }
 }
 
@@ -58,9 +59,9 @@ impl Account {
         Self { memory: Arc::clone(memory), held_bytes, table_bytes, is_overgrown, charges }
     }
 
-    /// As [`Memory::is_short`].
-    pub(crate) fn is_short(&self) -> bool {
-        self.memory.is_short()
+    /// Whether all connections together hold over half of the memory.
+    pub(crate) fn is_past_half(&self) -> bool {
+        self.memory.used_bytes() > self.memory.limit_bytes / 2
     }
 
     /// About how many streams are open: each has a charge for its request, or for its response.
@@ -187,6 +188,19 @@ mod tests {
             account.shuts_all_out()
         };
         assert_eq!([(500, 499), (990, 0), (990, 9)].map(shuts_out), [false, false, true]);
+    }
+
+    #[test]
+    fn idle_streams_alone_do_not_have_slow_readers_cut_off() {
+        let is_short = |(stream_bytes, response_bytes)| {
+            let account = Arc::new(Account::new(&Arc::new(Memory::new(1000))));
+            let (streams, responses) = (Charge::aside(&account), Charge::new(&account));
+            streams.add(stream_bytes, usize::MAX);
+            responses.add(response_bytes, usize::MAX);
+            account.memory.is_short()
+        };
+        let loads = [(0, 500), (0, 501), (500, 250), (500, 251)];
+        assert_eq!(loads.map(is_short), [false, true, false, true]);
     }
 
     #[test]

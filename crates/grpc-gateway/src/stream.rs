@@ -153,7 +153,7 @@ impl Pacing for Hook {
 
     /// Streams last, so they leave half of the memory to the calls that do not.
     fn admit_stream(&self) -> Result<(), Status> {
-        if self.0.client.account.is_short() || !self.0.own.add_to_request(STREAM_BYTES) {
+        if self.0.client.account.is_past_half() || !self.0.own.add_to_request(STREAM_BYTES) {
             return Err(no_room());
         }
         self.0.state.send_modify(|state| state.is_stream = true);
