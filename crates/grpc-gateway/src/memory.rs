@@ -4,12 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+/// What a stream may always leave unread. Each frame is unread for a moment, and the uploads that
+/// have filled the memory must not end a conversation of short messages.
+const UNREAD_BYTES_MIN: usize = 8 << 10;
+
 /// What all connections hold.
 pub(crate) struct Memory {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
     /// The part of that which is for [tables](crate::tables).
     table_bytes: AtomicUsize,
+    /// The part which is for streams, and so may stay for hours.
+    stream_bytes: AtomicUsize,
 }
 
 /// What one connection holds.
@@ -26,22 +32,24 @@ pub(crate) struct Account {
 pub(crate) struct Charge {
     account: Arc<Account>,
     bytes: AtomicUsize,
-    /// Whether it stands for one of its connection's streams.
+    /// Whether it stands for one of its connection's streams. If not, it is in `stream_bytes`.
     is_counted: bool,
 }
 
 impl Memory {
     pub(crate) fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: AtomicUsize::new(0), table_bytes: AtomicUsize::new(0) }
+        let (used_bytes, table_bytes, stream_bytes) = Default::default();
+        Self { limit_bytes, used_bytes, table_bytes, stream_bytes }
     }
 
     pub(crate) fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
     }
 
-    /// Whether responses that nobody takes should make way, before calls have to be refused.
+    /// Whether responses that nobody takes should make way, before calls have to be refused. That
+    /// is once half of what streams leave is in use, since idle ones may keep half for good.
     pub(crate) fn is_short(&self) -> bool {
-        self.used_bytes() > self.limit_bytes / 2
+        self.used_bytes() > self.limit_bytes.midpoint(self.stream_bytes.load(Relaxed))
     }
 }
 
@@ -51,9 +59,9 @@ impl Account {
         Self { memory: Arc::clone(memory), held_bytes, table_bytes, is_overgrown, charges }
     }
 
-    /// As [`Memory::is_short`].
-    pub(crate) fn is_short(&self) -> bool {
-        self.memory.is_short()
+    /// Whether all connections together hold over half of the memory.
+    pub(crate) fn is_past_half(&self) -> bool {
+        self.memory.used_bytes() > self.memory.limit_bytes / 2
     }
 
     /// About how many streams are open: each has a charge for its request, or for its response.
@@ -93,7 +101,7 @@ impl Account {
     /// Whether it is charged for tables, and the memory is as good as full, mostly with those. The
     /// calls that keep their connections open may have taken the rest.
     pub(crate) fn shuts_all_out(&self) -> bool {
-        let Memory { limit_bytes, used_bytes, table_bytes } = &*self.memory;
+        let Memory { limit_bytes, used_bytes, table_bytes, .. } = &*self.memory;
         let is_full = used_bytes.load(Relaxed) > limit_bytes - limit_bytes / 256
             && table_bytes.load(Relaxed) > limit_bytes / 4 * 3;
         is_full && self.table_bytes.load(Relaxed) > 0
@@ -112,7 +120,7 @@ impl Charge {
         Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: true }
     }
 
-    /// One for a call that has another.
+    /// One for a call that may stream, which has another.
     pub(crate) fn aside(account: &Arc<Account>) -> Self {
         Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: false }
     }
@@ -123,6 +131,9 @@ impl Charge {
         if let Ok(held) = self.bytes.fetch_update(Relaxed, Relaxed, less) {
             self.account.held_bytes.fetch_sub(held.min(bytes), Relaxed);
             self.account.memory.used_bytes.fetch_sub(held.min(bytes), Relaxed);
+            if !self.is_counted {
+                self.account.memory.stream_bytes.fetch_sub(held.min(bytes), Relaxed);
+            }
         }
     }
 
@@ -137,8 +148,20 @@ impl Charge {
         self.add(bytes, 2 * self.account.memory.limit_bytes)
     }
 
+    /// Streams leave a quarter of the memory to calls, whatever their handlers leave unread. Calls
+    /// soon end, so a burst of those ends no stream.
+    pub(crate) fn add_to_unread(&self, bytes: usize) -> bool {
+        let Memory { limit_bytes, stream_bytes, .. } = &*self.account.memory;
+        self.add_to_response(bytes)
+            && (stream_bytes.load(Relaxed) <= limit_bytes / 4 * 3
+                || self.bytes.load(Relaxed) <= UNREAD_BYTES_MIN)
+    }
+
     fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
         // In this order, so that nothing is given back before the account has it.
+        if !self.is_counted {
+            self.account.memory.stream_bytes.fetch_add(bytes, Relaxed);
+        }
         let has_room = self.account.add(bytes, limit_bytes);
         self.bytes.fetch_add(bytes, Relaxed);
         has_room
@@ -165,5 +188,30 @@ mod tests {
             account.shuts_all_out()
         };
         assert_eq!([(500, 499), (990, 0), (990, 9)].map(shuts_out), [false, false, true]);
+    }
+
+    #[test]
+    fn idle_streams_alone_do_not_have_slow_readers_cut_off() {
+        let is_short = |(stream_bytes, response_bytes)| {
+            let account = Arc::new(Account::new(&Arc::new(Memory::new(1000))));
+            let (streams, responses) = (Charge::aside(&account), Charge::new(&account));
+            streams.add(stream_bytes, usize::MAX);
+            responses.add(response_bytes, usize::MAX);
+            account.memory.is_short()
+        };
+        let loads = [(0, 500), (0, 501), (500, 250), (500, 251)];
+        assert_eq!(loads.map(is_short), [false, true, false, true]);
+    }
+
+    #[test]
+    fn unread_uploads_end_neither_for_calls_nor_a_stream_of_short_messages() {
+        let memory = Arc::new(Memory::new(4 << 20));
+        let account = || Arc::new(Account::new(&memory));
+        let (call, upload) = (Charge::new(&account()), Charge::aside(&account()));
+        assert!(call.add_to_request(1 << 20) && upload.add_to_unread(3 << 20));
+        assert!(Charge::aside(&account()).add_to_unread(1000));
+        assert!(!upload.add_to_unread(1));
+        upload.give_back(2 << 20);
+        assert!(upload.add_to_unread(1 << 20));
     }
 }
