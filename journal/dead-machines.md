@@ -37,7 +37,7 @@ The figures of real processes are single runs of the development profile on a bu
 - **The second mark can be made at any reboot.** The last release would set the map back and leave that file. So a folder of format 12 loses its mark as before.
 - **The answering server can decide whether it speaks.** Its map may be of a large cluster while the asker's is of a small one. It now says which mark it has, and the asker decides.
 - **A written-off server matters only for the election.** The model was first allowed a bad disk straight after that. In 14 steps the written-off server, which still ran, led the same term under a new roster. So it counts as the one bad disk until it has been admitted again or has left, as the original of a stand-in does.
-- **A write-off is as good as a stand-in.** A stand-in also acknowledges. If a stayer died with the new roster in the log and not committed, the others won election after election and committed nothing, while their status said that they were catching up. The first 400 seeds missed that, and a longer run found it four times. Such a shard now asks for the dead server.
+- **A write-off is as good as a stand-in.** A stand-in also acknowledges. If a stayer died with the new roster in the log and not committed, the others won election after election and committed nothing, while their status said that they were catching up. The first 400 seeds missed that, and a longer run found it four times. Such a shard now [asks for the dead server](bugs/a-write-off-does-not-end-a-moves-last-step.md).
 - **The replica's change is one list.** Two more rules had relied on the third replica: a recovery election [asked for no warrant](bugs/a-pair-recovers-without-a-warrant.md), and a start [waited for the peer that its disk named](bugs/a-write-off-can-leave-a-move-stuck.md).
 - **A write-off lets the recorders catch up.** It did only while no replica was [ahead of the map](bugs/an-unrecorded-move-keeps-a-dead-servers-shards-down.md).
 - **Without etcd, all the servers together are as good as a map file.** They are in the model, where etcd may be restored at any time. But a sound etcd does stop a whole set of former servers with old disks, and that would have been given up whenever it was two seconds late.

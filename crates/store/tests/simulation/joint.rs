@@ -93,6 +93,50 @@ fn a_power_cut_at_any_moment_of_a_move_needs_no_operator() {
     }
 }
 
+/// So a host must not keep a newcomer in doubt where the members' hosts are sure.
+#[test]
+fn a_recovery_waits_for_an_invited_newcomer_until_its_map_is_beyond_doubt() {
+    let mut waits = 0;
+    for lead_ms in 0..10 {
+        let (mut world, mut mover) = about_to_move(1, 0, lead_ms);
+        (0..=NEWCOMER).for_each(|index| world.crash(index));
+        (0..=NEWCOMER).for_each(|index| world.start(index));
+        world.replica(NEWCOMER).set_map_in_doubt(true);
+        world.run_ms(5_000);
+        let waits_unaware =
+            |index| world.status(index).unwrap().problem == Some(Problem::CatchingUp);
+        waits += u32::from((0..3).all(waits_unaware));
+        world.replica(NEWCOMER).set_map_in_doubt(false);
+        mover.await_settled(&mut world);
+        world.check();
+    }
+    assert!(waits > 0);
+}
+
+/// The newcomer's disk has a new name after its reboot, so it cannot stand in for the stayer.
+#[test]
+#[ignore = "known bug: a-write-off-does-not-end-a-moves-last-step"]
+fn a_shard_goes_on_without_a_stayer_that_is_written_off_as_a_move_ends() {
+    for (seed, lead_ms) in (0..4).flat_map(|seed| (0..8).map(move |ms| (seed, ms))) {
+        let (mut world, _) = about_to_move(seed, 0, lead_ms);
+        [2, NEWCOMER].into_iter().for_each(|index| world.crash(index));
+        world.start(NEWCOMER);
+        for server in &mut world.servers {
+            server.written_off = Some(2);
+            server.take_map(server.map);
+        }
+        world.run_ms(5_000);
+        let problems = [0, 1].map(|index| world.status(index).unwrap().problem);
+        // The move was made, and left the shard with one whole disk.
+        if matches!(problems[1], Some(Problem::DisksLost(_))) {
+            continue;
+        }
+        let waits = Some(Problem::WaitingFor(vec![2]));
+        assert!(!problems.contains(&waits), "seed {seed}, {lead_ms} ms: {problems:?}");
+        world.await_write();
+    }
+}
+
 /// The leaver wins the election after a power cut, and one stayer goes on following it. But the
 /// newcomer's disk has a new name, so it can commit nothing without the other, which reboots again.
 #[test]

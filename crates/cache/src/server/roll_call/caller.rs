@@ -15,8 +15,8 @@ use super::roll::{CALLS_MAX, Roll};
 use super::{Clearance, Cleared, Examined, Question};
 use crate::admin::{Exchange, Exchanged};
 use crate::server::disk::Disk;
-use crate::server::exchange;
 use crate::server::shared::Shared;
+use crate::server::{exchange, status};
 use crate::{ServerEntry, ShardMap, admin};
 
 const CALL_TIME: Duration = Duration::from_millis(200);
@@ -133,6 +133,7 @@ impl Caller<'_> {
     fn advance(&mut self, call: &mut Call) {
         if Instant::now() >= call.next_round_at {
             let pause = self.call_round(call);
+            call.roll.hear_of_own_records(|shard_id| self.lacks_record_of(shard_id));
             let is_late = call.cleared != Cleared::default() && call.roll.is_all_in(&call.cleared);
             call.next_round_at = Instant::now() + if is_late { LATE_ROUND_PAUSE } else { pause };
             *self.shared.roll_call.silent.lock() = call.roll.silent().cloned().collect();
@@ -157,6 +158,13 @@ impl Caller<'_> {
             self.told = clearance;
             call.cleared.add(&cleared);
         }
+    }
+
+    /// A newcomer becomes a member before the map says so, and a member's record does not count.
+    fn lacks_record_of(&self, shard_id: u64) -> bool {
+        let has_lost = self.shared.has_lost_records.load(Ordering::Acquire);
+        has_lost && !self.shared.records.load().has(shard_id)
+            || self.shared.slots.held(shard_id).is_none_or(|slot| status::is_member(&slot))
     }
 
     /// The mark outlasts a restart only with a proof, which a server without replicas would lack.

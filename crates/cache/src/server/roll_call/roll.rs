@@ -57,6 +57,8 @@ pub(super) struct Roll {
     stewards: Vec<ServerEntry>,
     recorders: Vec<u32>,
     held: Vec<Held>,
+    /// The held shards for which its own record counts, if it is a recorder of theirs.
+    kept_records: BTreeSet<u64>,
     panel: Option<u64>,
     absences_max: usize,
     believes_rebooted: bool,
@@ -174,6 +176,11 @@ impl Roll {
         self.others.entry(server).and_modify(|it| (it.lost_records, it.tenure) = (lost, tenure));
     }
 
+    /// Takes which of this server's own records are lost or void, since it does not call itself.
+    pub(super) fn hear_of_own_records(&mut self, is_lost: impl Fn(u64) -> bool) {
+        self.kept_records = self.held.iter().map(|it| it.id).filter(|&id| !is_lost(id)).collect();
+    }
+
     /// Takes a steward's word that these servers have had this copy since the roll began. Those
     /// with another map than this server's must be called, since they may have news.
     pub(super) fn hear_of(&mut self, servers: &[u32], copy: CopyStatus) {
@@ -253,10 +260,18 @@ impl Roll {
         outside.filter_map(|id| self.others.get(id)).filter(|it| it.is_active())
     }
 
+    /// A newcomer may be one of its own shard's recorders.
+    fn is_recorder_of(&self, shard: &Held) -> bool {
+        self.recorders.contains(&self.own_id) && !shard.members.contains(&self.own_id)
+    }
+
     /// The durable shards whose recorders have all lost their records, with the names of those.
+    /// A newcomer must count as the members do, or it would withhold a vote that they wait for.
     pub(super) fn unrecorded(&self) -> impl Iterator<Item = (u64, Vec<String>)> {
         let is_lost = |shard: &&Held| {
+            let has_record = self.is_recorder_of(shard) && self.kept_records.contains(&shard.id);
             !shard.is_volatile
+                && !has_record
                 && self.recorders_of(shard).all(|it| it.lost_records.contains(&shard.id))
         };
         let named = |shard: &Held| {
@@ -274,11 +289,9 @@ impl Roll {
             };
             it.tenure.as_ref().zip(self.panel).is_some_and(covers)
         };
-        // A newcomer may be one of its own shard's recorders, and does not call itself.
-        let is_one = self.recorders.contains(&self.own_id) && !shard.members.contains(&self.own_id);
         let untold = self.recorders_of(shard).filter(|it| !has_told(it)).count();
         self.recorders_of(shard).any(Other::is_silent)
-            && untold + usize::from(is_one) >= shard.quorum
+            && untold + usize::from(self.is_recorder_of(shard)) >= shard.quorum
     }
 
     /// Those of the `cleared` shards that may hold a recovery election.

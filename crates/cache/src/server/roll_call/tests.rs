@@ -220,6 +220,26 @@ fn a_recovery_needs_one_recorder_that_has_not_lost_its_record() {
 }
 
 #[test]
+fn a_newcomer_counts_itself_among_the_recorders_as_the_members_do() {
+    for (has_lost, is_recorder) in itertools::iproduct!([false, true], [false, true]) {
+        let mut start = Start::new(5);
+        start.edit(|map| {
+            map.caches[0].shards[1] = [1, 2, 3].into();
+            map.caches[0].moves.insert(1, MoveEntry { rank: 0, to: 0, is_called_off: false });
+            if !is_recorder {
+                map.servers[0].state = ServerState::Draining;
+            }
+            map.format = Some(13);
+        });
+        start.call(1..5, Some(true));
+        let shard = start.map.shard_id(&start.map.caches[0], 1);
+        start.roll.hear_of_records(start.map.servers[4].id(), vec![shard], None);
+        start.roll.hear_of_own_records(|_| has_lost);
+        assert_eq!(start.clears(1), is_recorder && !has_lost);
+    }
+}
+
+#[test]
 fn a_steward_speaks_only_for_servers_that_have_the_same_map_and_keep_no_records() {
     let mut start = Start::new(1000);
     let mut later = start.map.clone();
