@@ -8,7 +8,7 @@
 
 A recovery election needs [one recorder that has not lost its record](an-empty-recorder-passes-for-a-new-one.md). The members found s4. But a server does not call itself, so s4 saw only s3, and its replica stayed in doubt. It had been invited, so each election needed its vote, and it ignored every request. s3 could record the shard only once that served. No status named the cause, since a newcomer says only that it is moving.
 
-A power cut during a move, after which the other outsider has an empty folder, showed the same on real processes in 3 of 28 runs, with no drain of a dead server. Two of those clusters were then rebooted with an earlier build, and stayed stopped, with two such shards each. Rebooted with the fix, they had no such shard after 9 s.
+A power cut during a move, after which the other outsider has an empty folder, showed the same on real processes in 3 of 28 runs, with no drain of a dead server. Two of those clusters were then rebooted with an earlier build, and stayed stopped, with two such shards each. Rebooted with the fix, they had no such shard after 9 s. Copies of the folders of a cluster that had stopped as first described also served with the fix, with or without the dead server.
 
 **Fix.** A newcomer that is a recorder counts its own record, as the members do. It does not once its replica is a member, since a member tells nobody its record. That shard waits as before, and its status names the recorder and the remedy.
 

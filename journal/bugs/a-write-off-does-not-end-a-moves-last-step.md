@@ -6,7 +6,7 @@ This is open. It costs time, and no data.
 
 **Who found it.** A model that tested write-offs on real processes.
 
-**Cause.** Once the new roster is in a log, a commit needs a majority of the old roster and one of the new. With a stayer dead, the second takes the newcomer. That counts only with the disk which the roster's entry names, and a reboot gives its disk a new name. The winner of a recovery election could then commit nothing, so `does_without` in `write_off.rs` declines the [write-off](../dead-machines.md), and the shard asks for the dead server. The limit was known when write-offs were built, but the promises did not name it.
+**Cause.** Once the new roster is in a log, a commit needs a majority of the old roster and one of the new. With a stayer dead, the second takes the newcomer. That counts only with the disk which the roster's entry names, and a reboot gives its disk a new name. The winner of a recovery election could then commit nothing, so `does_without` in `write_off.rs` declines the [write-off](../dead-machines.md), and the shard asks for the dead server. A newcomer whose process only restarts [does no better](a-stuck-move-passes-for-catching-up.md). The limit was known when write-offs were built, but the promises did not name it.
 
 **What was weighed.** Neither was built, since each changes who may commit, and must be in the model first.
 
