@@ -56,7 +56,7 @@ impl Streams {
         } else if head.kind == DATA && !self.is_empty() {
             let passage = self.paced.lock().get(&head.stream).and_then(Weak::upgrade);
             if let Some(it) =
-                passage.filter(|it| !it.unread.add_to_response(FRAME_BYTES + head.length))
+                passage.filter(|it| !it.unread.add_to_unread(FRAME_BYTES + head.length))
             {
                 it.state.send_modify(|state| state.has_overflowed = true);
             }
@@ -153,7 +153,7 @@ impl Pacing for Hook {
 
     /// Streams last, so they leave half of the memory to the calls that do not.
     fn admit_stream(&self) -> Result<(), Status> {
-        if self.0.client.account.is_short() || !self.0.own.add_to_request(STREAM_BYTES) {
+        if self.0.client.account.is_past_half() || !self.0.own.add_to_request(STREAM_BYTES) {
             return Err(no_room());
         }
         self.0.state.send_modify(|state| state.is_stream = true);
