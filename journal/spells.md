@@ -73,8 +73,57 @@ So nearly every response of one lane waited there until its deadline. The code h
 - **Responses were released only when a lane had nothing else to send.** One that is behind always has a refusal, a notice or a small answer. While the queue is not empty, every other response must join it. Now it is also looked at once it has been left for 400 µs.
 - **A long queue made each step slow.** Each response that joined or left worked out the allowance of every other, and the rest moved up in memory. The choice is now among the 16 eldest that are not late, the 16 newest and one late one. With 467 waiting it takes 0.5 µs, where it took 4.0 with warm caches. An exact order would need a heap for each service, and was not built.
 
-We first blamed the second alone, but 4 µs is too little for a lane that gets a response every 30. **The cause is read from the trace and the code, and the mend has not been timed on a slice.** The simulator has no locks and charges a fixed time for a step, and has not shown this state.
+We first blamed the second alone, but 4 µs is too little for a lane that gets a response every 30. **The cause is read from the trace and the code.** Before the mend 4 real runs of 11 had spells of 150 ms or more, and after it none of 13 did. Those were not run in turn, so a quieter host may have had a part. The simulator has no locks and charges a fixed time for a step, and has not shown this state.
 Reports of a stalled lane seem to have hidden it, by sending the lane's reads elsewhere.
+
+## After a longer stop
+
+Three of those four runs looked unlike that queue: 8,000 to 21,000 calls were admitted and sent back, thousands timed out, and `feed-rank` did worst. That kind has not come again, in the 13 runs or in eight traced ones. **So we have no trace of it, and do not know that it is gone.**
+
+We made something like it with stops of 5 ms. The commit "Trace what keeps a server behind after a long stop" has the trace and the switches. Nothing from it is shipped.
+
+A simulated server at 80% should be over such a stop in 20 ms, and takes 50 to 58. These are for one millisecond:
+
+| | probes | deferred | leases that ran out | wait in the server's socket, µs | wait at the builder, µs |
+|---|---|---|---|---|---|
+| calm | 1 | 0 | 0 | 40 | 10 |
+| 6 ms after the stop | 750 | 170 | about 110 | 530 | **1,470** |
+
+**Half of the calls that are late then are late at their builder.** About 430 of each millisecond's are late, and the server had kept only 100 of them for over 1.8 ms. A call that takes over 0.7 ms is probed, and new calls wait behind the probes. Granted bytes are in the same line, which would explain the leases and `feed-rank`.
+Much of that is the slice's doing, since all of its builders' calls go to the one server that stopped. In a fleet few of a builder's would. The server's own spare time goes on reading the probes, and on about 30 notices a millisecond.
+
+These are means of three simulated runs of 0.4 s at about 80%, with no hot key. All cores stop every 100 ms. Each option is alone, unless it says otherwise.
+
+| | stops of 2 ms: calls over 2 ms | stops of 5 ms: over 2 ms | over 5 ms | refused |
+|---|---|---|---|---|
+| today | 4,927 | 33,962 | 13,541 | 2,561 |
+| no probe while 8 sessions of the caller's lane wait to send | 4,713 | 21,206 | 17,388 | 4,340 |
+| the same with 32 | 5,090 | 31,727 | 14,724 | 3,457 |
+| probes after 1.5 ms | 5,525 | 25,150 | 14,996 | 2,995 |
+| no notice has a send of its own while the cores are full | 4,515 | 30,525 | 12,222 | 2,088 |
+| a lease is longer by the wait in the socket | 4,825 | 34,613 | 13,910 | 3,367 |
+| more of a caller's reads are granted together | 4,887 | 34,579 | 13,785 | 2,684 |
+| those last three together | 4,354 | 28,100 | 11,721 | 2,131 |
+| the link is reckoned 12% slower | 5,300 | 34,991 | 14,014 | 2,746 |
+
+Fewer probes only move the queue from the builders to the server, which then refuses more. Holding notices back gains a tenth, but a notice is also what lets a caller say `Busy` and not `Timeout`.
+
+On a real slice with a tenth of the keys and a stop of 5 ms every 400, there was one run of each:
+
+| | calls in 2 ms, % | `Busy` | the longest spells, ms |
+|---|---|---|---|
+| today | 97.67 | 3,691 | 49, 32, 32 |
+| the link is reckoned 12% slower | 97.15 | 15,217 | 76, 74, 35 |
+| a stalled lane is reported only after 300 µs | 97.95 | 5,806 | 49, 39, 34 |
+| a lease is longer by the wait in the socket | 98.12 | 1,959 | 35, 18, 18 |
+
+Every spell ended by itself. The longer lease is the one to time again: it was best here, but that is one run, and the simulator shows no gain.
+
+## Stops of the whole guest
+
+With no long spell left, three untraced runs of five with all keys still had a brief stop that made about 5,000 calls late. One of eight traced runs had one too, with 4,977. For 2 to 2.7 ms, ten of the server's cores were off their CPUs, **and so were nine of the builders' eleven**, in another process. The kernel had compacted nothing, and the server had next to no page faults. So we take it that the hypervisor stopped the guest. The server was over it in 19 ms.
+
+That is one trace. It does not say why none of eight runs with a tenth of the keys had such a stop.
 
 ## What a good run misses
 
@@ -84,9 +133,12 @@ A run with no spell keeps 91 to 93% of its pages whole, so about 800 calls of th
 
 - **What stops all cores.** One traced run had a stop of 1.3 ms in which every core was inside a send, and none was off its CPU. We guess that the hypervisor had stopped the core which held the shaper's lock.
 - **A stop of 2 ms still makes about 1,200 calls late.** Those that have waited 1 ms may not run, and new ones pass them.
+- **A stop of under 3 ms made 5,000 late** on a real slice, about three times what it held up. We would next time the longer lease and the held notices in turn, and give the slice's builders more cores to see how much is theirs.
 - **Simulated `herd`** with 16 copies on 64 servers still admits and sends back 176 calls of 381,300, where it was 234 and 38 are allowed.
 
 ## Wrong guesses
 
 - **That false reports of a stalled lane fed the spells.** One run had 33,000 reports and 59,000 hedges for them, of which the server ignored 51,000. Without the reports it was worse.
 - **The hot key.** In the simulator it did start the worst spells, since a simulated slice has one shard. The real one has 16, and gave at most 8 hot answers in a run.
+- **That the shaper's queue kept a spell going,** so that reckoning the link slower would end it. It was no better in the simulator, and worse in a real run.
+- **That the stops with all keys were the guest's first touches of memory.** One in ten first touches of 2 MB did take over 6.8 ms, against 0.7 the second time. But the traced stop came after 90 GB had been touched.
