@@ -130,6 +130,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [benchmark-rig](benchmark-rig.md), [rig-network](rig-network.md): a fleet's worth of load on one machine.
 - [bundles](bundles.md): giving a slice the groups of calls that a fleet makes.
 - [rig-with-copies](rig-with-copies.md): how one machine pays for a server's share of a fleet's copies, and what the rigs then show.
+- [near-the-target](near-the-target.md): every timed run on the way to a slice that first held the SLO, and what still spoils one.
 - [profile-build](profile-build.md): a release that is optimised with a profile of itself, in one command.
 - [repeatable-gate](repeatable-gate.md): fixed seeds, steps side by side, and an upgrade from the real last release.
 - [played-servers](played-servers.md): 1,000 servers for one real builder to call.
