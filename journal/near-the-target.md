@@ -2,7 +2,7 @@
 
 **The problem.** [The slice with 16 copies](rig-with-copies.md) missed the SLO in three ways: late writes, spells of overload, and CPU. This entry has the runs that followed the mends. The target is still missed.
 
-Runs are of `peak` at 2,000 for 5 s, with 16 copies and bundles, on 32-vCPU EPYC guests under Firecracker. A guest was not used if spinning on all its cores showed over 1.5 to 4% of steal, which turned away one of nine. Steal changes from minute to minute all the same.
+Runs are of `peak` at 2,000 for 5 s, with 16 copies and bundles, on 32-vCPU EPYC guests under Firecracker. A guest was not used if spinning on all its cores showed over 1.5 to 4% of steal, which turned away one of eight. Steal changes from minute to minute all the same.
 
 ## The disk is not most of a write
 
@@ -42,7 +42,7 @@ So [the mend of the link's queue](spells.md) took long spells from 4 runs of 11 
 
 ## What spoils a run now
 
-1. **Writes, under any steal.** About 70% end within 2 ms with none, 45 to 50% at 0.4 to 0.7% of steal, and 12% at 1.4. They need 60.
+1. **Writes, under any steal.** About 70% end within 2 ms with none, 37 to 64% at 0.4 to 0.7% of steal, and 12% at 1.4. They need 60.
 2. **Writes over 10 ms.** Eight of a run's 7,200 fail it, as in 5 of 13 runs. We did not find their cause.
 3. **A stop of a few milliseconds** makes about 5,000 calls late, where 3,000 are allowed. In the one that was traced, ten of the server's cores and nine of the builders' were off their CPUs together, for 2 to 2.7 ms. We take that for the hypervisor.
 

@@ -73,7 +73,7 @@ So nearly every response of one lane waited there until its deadline. The code h
 - **Responses were released only when a lane had nothing else to send.** One that is behind always has a refusal, a notice or a small answer. While the queue is not empty, every other response must join it. Now it is also looked at once it has been left for 400 µs.
 - **A long queue made each step slow.** Each response that joined or left worked out the allowance of every other, and the rest moved up in memory. The choice is now among the 16 eldest that are not late, the 16 newest and one late one. With 467 waiting it takes 0.5 µs, where it took 4.0 with warm caches. An exact order would need a heap for each service, and was not built.
 
-We first blamed the second alone, but 4 µs is too little for a lane that gets a response every 30. **The cause is read from the trace and the code, and the mend has not been timed on a slice.** The simulator has no locks and charges a fixed time for a step, and has not shown this state.
+We first blamed the second alone, but 4 µs is too little for a lane that gets a response every 30. The cause is read from the trace and the code. [Later runs](near-the-target.md) had no long spell. The simulator has no locks and charges a fixed time for a step, and has not shown this state.
 Reports of a stalled lane seem to have hidden it, by sending the lane's reads elsewhere.
 
 ## What a good run misses
