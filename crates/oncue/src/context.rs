@@ -84,7 +84,7 @@ impl Context {
     }
 
     /// Fails unless the policy's table of this `name` gives the caller that access. It is for a
-    /// linked service that [guards several things](Service::checking_its_own_access).
+    /// linked service that [guards several things](crate::Service::checking_its_own_access).
     #[inline]
     pub fn check_access(&self, name: &str, needed: Access) -> Result<(), Failure> {
         if self.has_access(name, needed) {

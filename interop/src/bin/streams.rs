@@ -283,7 +283,10 @@ async fn measure(mut caller: Caller, server: &mut Listener, length: Duration) ->
     tokio::time::sleep(2 * length).await;
     let cpu_before = cpu()?;
     tokio::time::sleep(length).await;
-    print!(" {IDLE_STREAMS} idle streams: {:.2} CPUs", (cpu()? - cpu_before) / length.as_secs_f64());
+    print!(
+        " {IDLE_STREAMS} idle streams: {:.2} CPUs",
+        (cpu()? - cpu_before) / length.as_secs_f64()
+    );
     println!(", call {}", time(end(), async || caller.echo(ask()).await.map(drop)).await?);
     Ok(())
 }
