@@ -69,3 +69,12 @@ Two of the spoilt runs reported 2 and 1,360 wrong answers, whose examples we did
 - **That spells came from the hottest key,** since they did not follow the load. A run had at most 8 hot answers.
 - **That discards made the slowest writes.** There are 45 a second, and they take 0.1 ms.
 - **That the stops came from the guest's first touch of its memory.** The traced one came after 90 GB had been touched twice.
+
+## On a noisy guest
+
+A last guest had 2 to 4.4% of steal, so these are not in the results.
+
+- The slice with a tenth of the keys kept 95.86, 94.02 and 92.79% of calls in time, and its median write took 5 ms.
+- With four pages open, a batched method served 526 and 522 pages a second, with a p99 of 8.7 and 9.0 ms and 2.4 ms of CPU each. Hand-batched tonic served 535 and 534, with 9.9 and 10.5 ms and 2.1.
+- The feed's median page from Go took 11.5, 11.3 and 11.7 ms by the page method, and 10.7, 11.8 and 11.0 on stock gRPC. That misses the aim of 0.7. All processes took 31 to 32 ms of CPU for it, against 37 to 39.
+- From Python it took 13 ms and 31 to 34 of CPU. Stock gRPC was overloaded at that rate, with 120 ms and 88.
