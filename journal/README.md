@@ -18,6 +18,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [outgoing-link](outgoing-link.md): a hot key fills the link, and what bounds `peak`.
 - [storms](storms.md): a stall of 2 ms that cost 10, and when not to answer.
 - [spells](spells.md): why a server at 75% stayed behind after a short stall.
+- [stalls-and-costs](stalls-and-costs.md): when a stall makes a method look slow.
 - [shedding](shedding.md): losing whole pages instead of a part of each.
 - [herding](herding.md): choosing a replica on stale news.
 - [slow-calls](slow-calls.md): calls of milliseconds wait at several replicas, and in order.
@@ -32,6 +33,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [whole-pages](whole-pages.md): all of a builder's cores for a burst of pages, and what still makes calls late.
 - [crowded-pages](crowded-pages.md): a trace of the late calls, the builder's profile, and fewer sends when pages coincide.
 - [cells](cells.md): which copy a caller reads, and why a wider ring lost.
+- [slow-servers](slow-servers.md): steering round a server that is slow and reports no load, copies that were shunned, and one copy of a shard among small cells.
+- [simulated-writes](simulated-writes.md): a simulated write's stages, and the roofline of a builder with three copies.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 
 ## A host
@@ -69,6 +72,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
 - [log-flush](log-flush.md): a trace of one flush, direct and asynchronous writes, and a log thread that polls.
 - [write-stages](write-stages.md): a write on a server with 16 copies, who takes the turn after a flush, and whose stamps wait.
+- [stamps-and-rests](stamps-and-rests.md): why stamps were asked for, and three rules that made a slow write slower.
 - [writes-without-a-probe](writes-without-a-probe.md): the simulated 1,000 at measured costs, and a round trip less for an idle writer.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
@@ -76,6 +80,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [flood-timeouts](flood-timeouts.md): where a flood's writes waited before they timed out, and what a gate does to a stall.
 - [one-cpu-idles-in-a-flood](one-cpu-idles-in-a-flood.md): why writes time out or are refused on servers that share two CPUs, and what did not mend it.
 - [read-copies](read-copies.md): feeding copies that do not vote, and how they know that they may answer.
+- [copy-costs](copy-costs.md): reads that wait for memory together, and what a write costs at a read copy.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.
 - [memory](memory.md): why a server takes more than its quota, and what bounds that.
 - [beside-memcached](beside-memcached.md): volatile caches, the binary protocol, TLS and backups, timed.
@@ -136,12 +141,14 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [played-servers](played-servers.md): 1,000 servers for one real builder to call.
 - [where-calls-miss](where-calls-miss.md): which calls are late on each rig, and what each redesign gained.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
+- [final-figures](final-figures.md): every run behind the published figures of 0.2.0.
 - [older-results](older-results.md): the figures of earlier commits.
 - [racks](racks.md): a rack that dies at peak, and uplinks that are oversubscribed.
 - [congestion-control](congestion-control.md): steering by delay once a network has overflowed, and links that are slower than their setting.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.
 - [sixty-four-machines](sixty-four-machines.md): why goodput fell from 4 servers to 64, beside bare UDP, and a power cut under load.
+- [sixty-four-machines-with-copies](sixty-four-machines-with-copies.md): the same with read copies, why callers refuse calls there, and power cuts that leave servers off.
 - [fuzzing](fuzzing.md): getting past tags and checksums, and what was found there.
 - [verdicts](verdicts.md): every promise, and what the last audit found of it.
 - [promise-tests](promise-tests.md): the tests of each promise, and what they leave out.

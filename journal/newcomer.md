@@ -71,3 +71,40 @@ With one priority for each page, servers drop the same pages, and the rest are w
 - A deferred request's bytes are dropped. Does that mean only its prefix, and is a small request always sent whole at first?
 
 The page was not changed for these, since the answers would have been guesses.
+
+## A second trial: deploying and the runbooks
+
+A model made this trial too, and no person took part. It used the README, `docs/`, `deploy/` and the commands' output, and read no source code.
+The servers ran as an unprivileged user on loopback addresses of a busy machine, with etcd 3.4.23, its authentication on, and timeouts of 2 s. The `oncue` command was a little older than the manual.
+A reboot or a power cut was SIGKILL or SIGTERM with the proof deleted from the tmpfs, so no unflushed write was dropped.
+
+| step | result |
+|---|---|
+| Build the first service and its page of two rounds. | The code compiled as printed, and gave the printed output. |
+| Deploy three servers, move the map to etcd, and start a gateway. Under `verify`, restart each server, grow to five, set five copies, reboot one, and lose one for good. | 24,655 writes and 49,226 reads, of which none failed. Every promise was kept. |
+| Under `verify`, cut the power of five servers and etcd, leave one server off, and drain it. | Every shard waited until the drain, as documented. Every promise was kept. |
+| Back up and restore, by file and by pipe. Put back copies of the data folders. | All 300 keys were right each time. |
+| Stage a pair without a lease, two servers that wait for the third, an emptied etcd, two lost disks, a dead server among three, and full memory. | Each runbook worked, and all 300 keys were right afterwards. |
+
+It did not try systemd, TLS, a split network, a slow or full disk, a wrong clock or an overload.
+
+### What stopped or misled it, and is mended
+
+- Once etcd's authentication is on, as the manual asks, every later `etcdctl` command fails with "user name is empty". No page said to log in.
+- `use-etcd` refused a password file of mode 644. The rule came a section after the command.
+- `last.toml` has a `version` line for the map and dozens of others, and the manual said only to take the highest `version`.
+- "A pair has no lease" said to drain the recorders "whether or not they are dead", with no `--map`. It did not say that this moves their replicas and writes off a silent one. With two of four servers down, half of the shards stayed stopped.
+- The replica status "only etcd can tell" was in no table, and the states `gone` and `drained` were not explained in fleet.md.
+- `cluster status` succeeds while etcd is down or empty, and while memory is full. The runbooks did not say what to read instead.
+- deploy.md did not say that `doctor` fails on an ordinary machine, where `found` is run, or when etcd and a gateway come in.
+- The example of a piped restore fails on the cluster that it has just backed up, since the cache has keys.
+- The term of over four billion after a forced recovery, which the first trial met, was still unexplained.
+
+### Faults of the product, since mended
+
+| fault | the mend |
+|---|---|
+| The line `warrants:` went from "from recorders" back to "not from recorders alone" with no command. | The servers' rule changed too, and not only the line. [Its page](bugs/repair-takes-four-servers-down-to-three.md#a-second-way-in) has the cause. |
+| At the memory limit, `oncue set` said "busy … check that the servers are up", and `cluster status` named no problem. | `set` names the limit. The status gives the problems of replicas that are ready, where it gave only those of the others. |
+| `oncue top` named a gateway by a cut-off UDP address, such as `127.0.0.1:38`. | A process without a name is listed under the address at which it is watched, and the column grows to fit. |
+| Before the bootstrap or after a power cut, `cluster status` printed the same long sentence for every shard, which pushed its advice off the screen. | A cache's shards that have the same trouble share a line. |

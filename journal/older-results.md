@@ -2,6 +2,234 @@
 
 [The results](../docs/results.md) have the current figures.
 
+## `787bac6c`, and the first builds of 0.2.0
+
+Unless marked, figures are of `787bac6c` with the defaults, on 32-vCPU AMD EPYC guests. Each is of three runs of 1.5 to 3 s, with new seeds, in turn with what it is compared to.
+No answer was wrong. The targets were set on faster machines, where bare UDP holds 3,000 pages a second.
+
+### At the target
+
+    sudo target/release/oncue bench workloads/peak.toml --on builder --copies 16 --seconds 5
+    sudo target/release/oncue bench workloads/peak.toml --on slice --bundles cover --copies 16 --seconds 5
+
+These are of 0.2.0, built without a profile, at 2,000 pages a second for each server. The rigs [pay for the copies](../docs/benchmarking.md), and the hypervisor took under 1% of the time. Bare UDP kept at least 99.3% of its calls in time.
+
+| one builder, with so many copies | 3 | 6 | 8 | 16 |
+|---|---|---|---|---|
+| the worst service's calls within 2 ms, % | 98.19, 99.19, 99.31 | 99.69, 99.92, 99.96 | 99.88, 99.94, 99.96 | 99.93, 99.99, 100 |
+| runs that held the SLO | 0 | 2 | 2 | 3 |
+| its busy cores, % | 41, 39, 37 | 36, 33, 31 | 31, 29, 29 | 26, 23, 22 |
+| calls a send | 1.37 | 1.65 | 1.88 | 2.63 |
+
+The next table is of `2d688e34`, on a guest that was chosen for being quiet: the hypervisor took at most 0.2% of the time. Bare UDP held 2,000 pages a second there, and not 3,000. One builder, run in turn with the server, held the SLO in all five runs.
+
+| one server, with 16 copies and 18.2 GiB | five runs | needed |
+|---|---|---|
+| all calls within 2 ms, % | 99.85, 99.83, 99.79, 99.86, 99.92 | 99.9: **missed** |
+| the worst service's | 99.98, 99.81, 99.84, 99.87, 100 | 99.9: **missed** |
+| whole pages, % | 96.6, 88.5, 87.9, 88.5, 99.9 | 99: **missed** |
+| writes within 10 ms, % | 99.80, 100, 99.93, 99.78, 100 | 99.9: **missed** in two |
+| median write, ms | 2.2, 2.0, 1.8, 1.7, 1.7 | |
+| its busy cores, % | 71.4, 73.8, 70.4, 70.0, 70.6 | a median of 72 |
+| runs that held the SLO | the last | four: **missed** |
+
+Writes count among all calls, so three in five must end within 2 ms. Between 40 and 68% did, with the three voters' logs on one virtual disk. That share falls quickly when the hypervisor takes more time. Three runs also had a few thousand late calls, probably from one stop of the whole guest. With a tenth of the keys, two runs of four held the SLO. [The journal](near-the-target.md) has every run.
+
+**The simulated fleet of 1,000** misses too, by its writes. With 16 copies, and the costs of a quiet slice that had a tenth of the keys, one run of 50 ms kept 99.897% of all calls within 2 ms. Its worst service kept 99.96%, every page was whole, and the median write took 1.9 ms. [The journal](writes-without-a-probe.md) has the method.
+
+This table, of an earlier commit with slower writes, helps to choose a number of copies. It gives the highest rate tried at which one server's reads and compute calls kept 99.9% within 2 ms. Each is one run on the disk, with a tenth of the keys, and none held the whole SLO. The memory is that of all the keys, for 1 GB of values in each copy.
+
+| copies | 3 | 6 | 8 | 16 |
+|---|---|---|---|---|
+| pages a second | 1,800 | 2,000 | 2,200 | 2,200 |
+| its busy cores, % | 76 to 78 | 81 to 83 | 82 to 86 | 75 to 78 |
+| memory, GiB | 3.5 | 6.8 | 9.1 | 17.9 |
+
+### Whole pages
+
+    sudo target/release/oncue bench workloads/peak.toml --on cluster --servers 8 --scale 0.8 --seconds 3
+    sudo target/release/oncue bench workloads/peak.toml --on builder --seconds 3
+
+Cells are the calls answered within 2 ms, in %. The hypervisor took at most 0.3% of the time.
+
+| | pages a second | first version, `1dfeb4e` | last release, `67ca83f` | now | the whole SLO |
+|---|---|---|---|---|---|
+| cluster of 8 | 600 | | | 99.99, 99.99, 99.99 | held |
+| | 1,000 | | | 99.98, 99.91, 99.99 | held in two runs |
+| | 1,600 | 94.96, 98.16, 98.14 | 97.64, 98.50, 99.20 | 99.65, 99.90, 99.85 | **missed** |
+| the same on `peak-thirds` | 2,000 | 99.06, 99.87, 99.78 | 99.18, 99.78, 99.83 | 99.95, 99.99, 99.99 | held |
+| | 3,000 | 75.4, 82.6, 87.5 | 64.0, 70.4, 81.6 | 99.23, 99.38, 99.85 | **missed** |
+| one builder | 1,000 | | 90.4, 92.0, 92.4 | 99.81, 99.64, 99.66 | **missed** |
+| the same with `--tokio-pages` | 1,000 | | as above | 99.57, 99.38, 99.57 | **missed** |
+
+At 1,400 pages a second, two runs of `69991343` on the cluster kept 99.89 and 99.94% of calls in time, and 85 and 88% of writes within 2 ms. Both **missed** the SLO, since the worst service kept 99.56 and 99.86%.
+
+On the cluster at 1,600, batched gRPC kept 47.8, 55.1 and 54.3% of calls in time. It had 88 to 90% of pages whole within 5 ms, and oncue at least 99.8%.
+As one builder at 1,000, bare UDP kept 99.41, 99.25 and 98.95%.
+
+The rigs differ between commits, so some of the gain is theirs. The first version does not encrypt, has no `Page`, and has no rig for one builder.
+The last release runs pages on tokio, and its played servers take the slower path for reads. Today's pages run on their host's executor, and make large requests lazily.
+
+### One server
+
+    sudo target/release/oncue bench workloads/steady.toml --on slice --scale 0.6 --seconds 2
+
+| | `1dfeb4e` | `67ca83f` | now | target |
+|---|---|---|---|---|
+| `steady` at 1,200: % in time | 99.98, 99.99, 100 | 99.90, 99.89, 99.91 | 100, 100, 99.99 | the SLO: held in two runs |
+| its busy cores, %; bare UDP has 38, 38, 37 | 62, 58, 54 | 68, 68, 65 | 64, 63, 67 | 1.3 times bare UDP: **missed** |
+| `hot-cpu`: % in time | 96.4, 97.5, 98.9 | 94.5, 95.8, 96.1 | 95.6, 96.3, 96.8 | 99.9: **missed** |
+| `peak` at 2,000: % in time | 0, 0, 16 | 79, 76, 82 | 65, 73, 73 | 99.9: **missed** |
+| `contended`: the worst neighbour's % in time | | 99.74, 99.82, 99.86 | 99.83, 99.81, 99.71 | 99.9: **missed** |
+| the flooding service's | | 26, 28, 32 | 53, 51, 55 | 60: **missed** |
+
+**On `peak`, fewer calls are in time than in the last release**, though at most 5% are refused, against 13 to 18%. The server and the generator are full.
+The first version leads on `hot-cpu`.
+
+On [the direct path](../docs/datapath.md), the CPU is 1.29, 1.33 and 1.33 times bare UDP's, which **misses** the target of 1.1.
+
+These runs are in an earlier plot of `steady`. Bare UDP has a similar load, and is held only to the SLO's first point.
+
+| | pages a second | % in time | runs that held |
+|---|---|---|---|
+| oncue | 900 | 100, 99.99, 99.96 | 3 |
+| | 1,200 | 99.99, 99.89, 99.97 | 2 |
+| | 1,500 | 99.95, 99.95, 99.77 | 1 |
+| | 1,785, the target | 96.2, 96.2, 89.5 | **0** |
+| gRPC | 300 | 99.76, 99.97, 99.99 | 1 |
+| | 600 | 85, 75, 86 | 0 |
+| bare UDP | 2,100 | 100, 100, 100 | 3 |
+| | 2,400 | 100, 28, 100 | 2 |
+
+### Writes and faults
+
+    sudo target/release/oncue bench workloads/faults.toml --on cluster --servers 8 --scale 0.25 --seconds 12
+
+| | `1dfeb4e` | `67ca83f` | now | target |
+|---|---|---|---|---|
+| `faults`: % in time | 99.70, 99.69, 99.92 | 99.69, 99.65, 99.71 | 99.91, 99.91, 99.92 | 99 |
+| its longest gap in writes, ms | 118, 116, 115 | 118, 119, 117 | 44, 55, 63 | 30: **missed** |
+| a lone write to three servers on loopback, median in µs | | 1,229, 1,262, 1,159 | 947, 899, 885 | 1.5 times the floor: **missed** |
+
+That floor, of one flush and two round trips, was 341, 324 and 362 µs. The figures in this table were measured with one flush on two disks. A write now waits for [one on all three, or two on two](../docs/store.md#one-flush).
+
+With quicker elections, two runs of `faults` for 20 s stopped a shard's writes for 29 to 39 ms at each failure, and once for 62. While an emptied server was refilled on the same disk, the longest gaps were 155 and 247 ms. The targets of 30 and 200 ms are **missed**.
+
+A second flush for every write and the other fixes since `0be6ce6b` cost this much. Each workload ran with `--on cluster --servers 8 --scale 0.5 --seconds 3`, on the two commits in turn, on a 32-vCPU guest whose hypervisor took up to 5.5% of the time.
+
+| | `0be6ce6b` | `f7a69af0` |
+|---|---|---|
+| `peak`: median call, µs | 571, 579, 579 | 575, 567, 591 |
+| its median write, µs | 2,063, 2,303, 2,207 | 3,855, 2,943, 4,191 |
+| % of its calls within 2 ms | 99.73, 99.63, 99.73: **missed** | 99.42, 99.77, 99.68: **missed** |
+| `writes`: median write, µs | 4,479, 5,023, 4,703 | 7,519, 9,407, 8,319 |
+| % of those saved within 10 ms | 98.26, 97.18, 95.34: **missed** | 78.57, 57.63, 69.49: **missed** |
+
+**A flood can leave less than the promised 80% of the best rate of writes.** In one run through the gateways, 256 connections saved 127,000 writes a second, and fewer saved 176,000. Two runs of slightly earlier commits kept that promise.
+
+### Against peers
+
+[The peers](../lab/peers/README.md) do not encrypt, and only etcd replicates.
+
+| | oncue | peer | our commit |
+|---|---|---|---|
+| thousands of writes a second from 2,048 writers, on three servers of 8 CPUs; etcd | 217, 216, with **5% failing**; half the writers save 182, 172 | 43, 42, with none | `a4030483` |
+| % of the server's cores on `cache-only` at 1,200; memcached | 41, 42, 36 | 47, 47, 45 | `94124d1f` |
+| gets of 300 keys a second; twemproxy | 5,929, 5,161, 5,926 | 4,132, 3,739, 4,087 | `a8e15723` |
+| single gets a second from 1 client, then from 64; twemproxy | **2,916, 2,904**; 73,322, 74,871 | 5,979, 5,339; 51,633, 53,202 | 0.2.0 |
+| µs of CPU in the gateway for each of those | **216, 213; 57, 55** | 68, 75; 20, 19 | 0.2.0 |
+
+`a8e15723` ran on a noisy machine. The targets of 0.7 of memcached's CPU and twice twemproxy's rate are **missed**, as is twemproxy's CPU for single keys.
+
+#### Four leaves
+
+    cargo run --release --manifest-path interop/Cargo.toml --bin narrow -- gathered --open-pages 4
+
+One builder calls four leaves. Each figure is of one run of 3 s, during the work on 0.2.0. The CPU is that of both ends for one page, without handlers.
+
+| | single calls | [a batched method](../docs/batches.md) | tonic, batched by hand |
+|---|---|---|---|
+| at 110 pages a second: median and p99, ms | 3.1, 7.4 | 5.1, 14.1 | 5.2, 14.1 |
+| with four pages open: pages a second | 494 | **519** | 542 |
+| their p99, ms | 9.9 | **12.8** | 9.7 |
+| their CPU, ms | 4.0 | **2.1** | 1.8 |
+
+The target of hand-batched tonic's rate, CPU and p99 is **missed**.
+
+#### One stream
+
+    cargo run --release --manifest-path interop/Cargo.toml --bin streams
+
+These are two runs of one [stream](../docs/streams.md) between two processes of one machine, during the work on 0.2.0.
+
+| | tonic on HTTP/2 | tonic on oncue |
+|---|---|---|
+| a download in messages of 1 MiB, MB/s | 954, 894 | 946, 872 |
+| such an upload | 1,088, 1,051 | 828, 839 |
+| CPUs of both processes in those | 1.9 to 2.3 | 2.8 to 3.2 |
+| a round trip in a stream: median, µs | 164, 161 | 276, 281 |
+| a call beside that download: median, µs | 1,929, 1,473 | 373, 342 |
+
+### Racks, simulated
+
+    cargo run --release -p oncue-sim --example recovery -- --servers 128 --copies 3,8,16 --watched-ms 150 kill-rack
+    oncue bench workloads/oversubscribed.toml --on sim --servers 200 --seconds 0.2 --scale 1.5
+
+A rack of 4% of 128 servers dies at 2,000 pages a second, and returns 700 ms later. Each row is of one seed.
+
+| copies | ms until 99% of pages are whole | pages whole in the worst 10 ms, % | the same two after the return | the worst service's calls in time, % | ms without writes |
+|---|---|---|---|---|---|
+| 3 | 10 | 97.0 | 50, 97.7 | 99.977 | 24 |
+| 8 | 10 | 97.1 | 0, 99.5 | 99.991 | 24 |
+| 16 | 10 | 97.1 | 50, 98.3 | 99.971 | 24 |
+
+With uplinks oversubscribed 3 to 1, the SLO holds at 1,000 pages a second, which is 93% of their rate. Beyond that rate, [callers refuse the pages that do not fit](../docs/control.md#a-full-network). Each figure is of one seed.
+
+| load, over the uplinks' rate | calls in time, of those that fit | whole pages, of those that fit | timed out |
+|---|---|---|---|
+| 1.12 | 92% | 91% | under 0.001% |
+| 1.49 | 97% | 97% | under 0.001% |
+
+Uplinks with shallow buffers do far worse, which is [a known issue](../docs/known-issues.md).
+
+### A full uplink, with real processes
+
+    cargo run --release -p oncue --example full_uplink    # as root
+
+Three callers share a shaped port of 100 Mbit/s, and call four servers. Every host takes its link for 10 Gbit/s. A cell is the pages that were whole within 50 ms, as a share of those that fit. It is of one run of a build without `--release`, on a busy machine, and no call timed out.
+
+| the port's buffer | load of 0.7 | 1.125 | 1.5 | 3 |
+|---|---|---|---|---|
+| 64 KiB | 100% | 86% | 90% | 91% |
+| 4 MiB | 100% | 100% | 97% | 80% |
+
+### Separate machines
+
+These were virtual machines, joined by tunnels that run on their own cores. A round trip took 2 ms, and speeds varied widely. **The figures show how oncue scales and fails, not how fast it is.**
+
+[`lab/fleet/scale.py`](../lab/fleet/scale.py) ran 1,000 servers with four empty caches on 40 machines of 8 cores, at `5763cef5`. A change of a setting sent each server under 700 bytes.
+
+| seconds, one run each | MTU 1500 | MTU 9000 | target |
+|---|---|---|---|
+| start and bootstrap | 19 | 32 | |
+| after a power cut that leaves ten off, 99% of the other shards serve | 12 | 10 | 30 |
+| repair a tenth of the servers | 8 | 9 | 60 |
+| add a tenth | 30 | 33 | 60 |
+| drain a tenth | 25 | 28 | 60 |
+
+[`lab/fleet/machines.py`](../lab/fleet/machines.py) ran 64 servers of 2 cores as sixteen clusters of 4, and as one of 64. Sixteen builders offered each server 7,500 calls a second, with the defaults but for a deadline of 45 ms.
+Goodput counts the calls that were answered within 25 ms. These are three runs of `14bfa395`, in turn with bare UDP:
+
+| % | in time at 4 | in time at 64 | goodput at 64 against 4 | pages whole at 64 |
+|---|---|---|---|---|
+| oncue | 90, 83, 89 | 76, 75, 73 | **85, 91, 82** | 14, 11, 7 |
+| bare UDP | 93, 89, 94 | 88, 92, 90 | 94, 103, 96 | 73, 73, 84 |
+
+**The target of 95% is missed.** On quieter machines an earlier commit kept 92%. At 64 servers a page takes four times as many sends, which queue in the builder's tunnel, and the hypervisor took up to half of a builder's cores.
+[The journal](sixty-four-machines.md) has the evidence.
+
+Two racks of 16 then lost power in turn under that load. None of 21 million calls got a wrong answer, and every saved write was read back. The servers were ready within 4 s of their restart. The slowest outcome took 110 ms.
+
 ## Beside those of `787bac6c`
 
 The plot is drawn by `oncue compare --svg` from the medians of these runs of 2 s, in which the hypervisor took under 1%. A dot means that at least two runs held.

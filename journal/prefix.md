@@ -64,10 +64,40 @@ On older code and a noisy host, `--prefix fixed` did better for the neighbours t
 against 77.4 to 91.3%), since half of the incasts are of 1,300 bytes and it spares them a grant. Only the simulator shows
 what it risks.
 
+## Writes that go whole by chance
+
+A quarter of `peak`'s writes are longer than the prefix. In the simulator such a write reaches its leader 270 µs later than a short one, and [the fleet missed the SLO by its writes](writes-without-a-probe.md).
+
+A caller cannot know that 499 others are writing, so whatever it may send must fit the port 500 times. But that need only hold for the sum. And a part of a request saves no round trip, so the 622 bytes of a long write were wasted.
+**A write of up to four prefixes now goes whole with the chance `prefix / size`, and otherwise sends only its announcement.** The mean is the same, and the budget that the server reports still governs it. By the workload's sizes, about half of the long writes are spared their grant.
+500 writers of the worst size send 24 KB more or less by chance, where the port has 128 KiB that is otherwise for granted bytes.
+
+These are the writes within 2 ms, in %, of simulated `peak` with 16 copies. Each column is good to about 0.7 points. The commit "Trial: trace a server, with switches for a write's prefix and for stops" has the options.
+
+| | 64 servers, 66% busy | 128 servers, 66% busy | 128 servers, 82% busy | |
+|---|---|---|---|---|
+| before | 80.1 | 85.0 | 61.4 | |
+| granted writes pass their caller's queue for the link | 80.2 | | | The wait is spread over every stage. |
+| by chance, up to a packet | 83.5 | | 62.7 | |
+| **by chance, up to 2,488 bytes** | | 87.1 | 64.7 | The median is 20 to 30 µs less. |
+| always whole, up to 16 KB | 89.0 | | 70.4 | A ceiling. 500 such writers overflow the port. |
+
+So it gains about a third of what could be gained by giving the guard up. The simulator's incasts have no writes, so a test of the protocol adds up what 500 writes send unasked.
+
+It has two costs. A write that went whole to a server which then says nothing is in doubt, as a short one is, where one that waited for a grant ended as `Busy`. And `0d5881fc` takes no prefix of over a packet, so it asks for those writes again, which takes them as long as before.
+
+Not built:
+
+- **Credit that a caller saves up.** All 500 would have it at once.
+- **Credit that the server hands out.** Every builder writes to every leader, so each would get 200 bytes.
+- **A random delay in place of the grant.** The link would drain 500 writes of 1,300 bytes in about the time that a grant takes.
+
+The same draw for ranking calls of up to 16 KB spared one grant in twenty, and 0.4 points of a simulated server's CPU. Two real runs could not show that, and the sum varies three times as much, so reads do not draw.
+
 ## The rules of prefixes and leases
 
 A request starts with its `Announce` and up to 622 bytes. That is what lets 500 senders at once fit in
-three quarters of the port's buffer. Each report carries a budget for the next prefix to that service. One that is under seven eighths of that is believed for 5 ms.
+three quarters of the port's buffer. A write may [draw for more](#writes-that-go-whole-by-chance). Each report carries a budget for the next prefix to that service. One that is under seven eighths of that is believed for 5 ms.
 A server takes a prefix whole or not at all, and asks again for one that is longer than its own settings allow.
 
 Every request's prefix, and the start of a response of several packets, are charged to the link as they

@@ -69,3 +69,9 @@ Two tests were wrong, and each was mended with its limits, faults and seed as th
 - `with_no_recorder_a_pair_stops_one_warrant_after_its_full_third_misses_a_write` made one write, and took it that the full replica had missed that. The replica had saved it, so the warrant ran out 3 s after the next write. The test now stops at the first write that the replica does not apply.
 
 Another model checked both, and found the first corrections too lenient: one order for all shards, and four missed writes. It also had three excuses in the search of late writes narrowed. Two remain wider than it would like: a delete counts as having replaced a write whenever the plan could fill the shard, and either write's unsound stamp lets an awaited one count as held up.
+
+## Two pipelines that run alone
+
+`a_long_pipeline_is_held_back_and_none_of_it_fails` and `a_dead_shard_fails_only_its_own_requests_however_they_are_pipelined` need every write to be saved within a second. Both failed in two whole runs, at the same place among the tests, and in the first a write had timed out in each. They passed alone. Beside the fault tests, each passed three times of three with today's program, and as often with that of `78e0a44b`.
+
+We guess that a neighbour stalls the shared disk, and did not find which. So a fault in the product is not ruled out. They now run with no neighbour, and their limits are unchanged.

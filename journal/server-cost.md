@@ -131,7 +131,7 @@ By the first row it saves 1.4 points, and more for the copy of the value. The pr
 
 ## Not built
 
-- **Looking a bundle's keys up together.** With 16 copies a send has 2.6 calls, so their waits for memory could overlap, for up to 2 points. They are of different services, so each would need a hook that runs before its handler, once for each level of the trie.
+- **Looking a bundle's keys up together,** which was [built later](copy-costs.md#a-turns-reads-wait-together). With 16 copies a send has 2.6 calls, so their waits for memory could overlap, for up to 2 points. They are of different services, so each would need a hook that runs before its handler, once for each level of the trie.
 - **Prefetching the keys of a whole read of the socket.** In a fleet a read brings one or two calls, for different caches, so there is nothing to overlap. In a small cluster's batch it might save 0.4 µs a call, which is 13 µs of a page's 700.
 - **A table of hints from a key's hash to its leaf and item.** It would make five misses two, for about 0.9 µs. It costs 8 bytes a key, and a second structure for every write to keep.
 - **`sendmmsg`.** A system call's entry is 0.5 µs of a send's 6.5, and [io_uring showed no gain](datapath.md). It would also hold answers back.

@@ -27,6 +27,20 @@ The first plan opened a stream with a write. A write that is sent to a dead host
 
 A call does not say which replica answered it, so the caller asks them one by one. A host is not told a call's address either, so the bound for each peer goes by a number that the caller draws. That guards against bugs, as the other bounds do.
 
+## A handler that declines
+
+At first a stream stayed at the replica that had given it a place. With two replicas, one of whose handlers declined, 19 of 40 streams failed, where every call would have gone to the other.
+
+| option | |
+|---|---|
+| Send nothing until the handler has accepted. | It costs a round trip, and a handler usually reads the request before it declines. |
+| Keep all that was sent, until the first answer. | An upload's first answer comes at its end. |
+| **Keep the segments that fit a new stream's credit, for up to 5 s.** | The next host can take them as they are, under the same numbers. A large upload that is declined still ends as `Busy`. |
+
+Answers that come from a former host are dropped by their token, since their receipts would free segments that the new one lacks.
+
+A place used to last until the caller's closing call, which the next stream's opening could overtake. With a limit of one, 2 of 200 streams in a row were refused. A place now ends as the stream's end is sent.
+
 ## Waiting pulls
 
 - The transport learns how long a method may be silent, and probes only after that, or after a third of the call's time. With a fixed wait of a second, one idle stream would make each loss on a busy one cost a third of a second. So pulls have a method of their own, and each waits twice as long as its stream has been quiet, from 16 ms to 1 s.

@@ -1,5 +1,80 @@
 # The promises, and their verdicts
 
+## The last audit, of `1fc5a757`
+
+A model that wrote none of the code listed the promises of the brief and the manual, and recorded clients of real processes under faults. It took first what is new since `0d5881fc`. The sections after this one are earlier audits, whose verdicts stand for what this one did not check.
+
+**No run lost a saved write, ran a write twice or gave a wrong answer.** The promises on time were missed. All nodes ran on eight CPUs of a machine that other work kept at a load of 50 to 275, so those misses say little about servers that have CPUs of their own.
+
+### The store's record
+
+Each run had two memcached gateways, a gRPC gateway whose pages grpcio read, and the `oncue` command for tokens and linearizable reads. Each server had its own ext4 file system in memory, whose power cuts drop what is not flushed.
+
+| cluster | seeds | requests | faults |
+|---|---|---|---|
+| Six servers and a map file, from six copies. The number changed to between 3 and 16 beside other faults. | 75101, 75106, **75109** | 1,424,139 | 105 |
+| Five servers and etcd, with copies. Servers were added, drained, replaced, repaired and written off. | 75103, 75107 | 861,169 | 72 |
+| Five servers and etcd. Each restart drew `0d5881fc` or this build. The format was then raised, and copies were added. One gateway stayed at `0d5881fc`. | 75102, 75108, **75110** | 1,294,610 | 102 |
+| Three servers and a map file, mixed and upgraded in the same way | 75105 | 449,236 | 21 |
+| Three servers and a recorder without data | 75104, **75115** | 669,748 | 24 |
+
+The bold seeds had the default settings, under which the busy machine left only 53% of requests answered. The others had `--core-wait-max-ms 20` and a gateway timeout of 200 ms, so that more answers could be checked, and they do not count for times.
+In all, 3,436,844 of 4,698,902 requests were answered. The rest were refused, timed out, asked for no reply, or ended with their connections. Servers counted at least 117,238 calls that read copies answered.
+
+The faults were kills, pauses, power cuts of one server or all, cuts in one or both directions, lost and repeated datagrams, blocked disks, and restarts on old, empty and corrupt disks. Two servers and their copies were also cut off together with two gateways. Beside the recorder, two disks went bad at once, after the third replica had missed 4 s of writes.
+
+### The record of calls and streams
+
+| what | seeds | recorded | faults |
+|---|---|---|---|
+| Three grpcio servers behind `oncue host --forward`, and grpcio clients at three gateways. One gateway had no descriptors, and one was of `0d5881fc`. | 75111, 75112 | 46,625 unary calls, 7,964 pages of 87,205 calls, and 14,199 streams of every kind. 84,857 calls and 6,456 streams succeeded. | 114 |
+| Pages of batched methods, and streams, in Rust. Servers had batches on or off at random, and in the second run some were of `0d5881fc`. | 75113, 75114 | 1,165,191 calls and 32,047 streams. 1,088,914 calls and 26,194 streams succeeded. | 59 |
+
+Processes were killed, stopped and paused for up to 6.5 s, hosts were cut off, and datagrams were lost and repeated. Each handler logged what it ran.
+
+### Verdicts
+
+| promise | verdict | what was seen |
+|---|---|---|
+| Every request ends within 50 ms. | **broken** on shared CPUs, as [is known](bugs/gateways-that-share-cpus-reply-late.md) | 243 of 1,244,437 gateway replies were late, by up to 23 ms, after allowing for stalls that an idle process saw too. A long pipeline is timed from when the gateway reads it, and often waits longer from when it was sent. Native and gRPC calls were checked only for hangs. |
+| Writes resume within 200 ms of a death, and a shard rides out one fault. | **broken** on starved CPUs, as [is known](bugs/writes-stop-while-a-server-catches-up.md) | Two of five deaths were followed by 201 and 247 ms of failed writes. In two of 23 other spells a shard failed for 1.6 and 1.8 s. All four were in seed 75109, at the highest load. We did not trace them. |
+| A rolling restart fails no read. | kept within a limit | Three had no failure that a stall did not explain. In trials of an earlier build on the same crowded CPUs, some failed up to a tenth of reads. |
+| No admitted request waits over 1 ms for a core. | kept, by the servers' own figures | 389 readings |
+| Every request has exactly one outcome. | kept | None hung, and each entry of a completed page had one. |
+| A write runs at most once, and a refused one never runs. | kept | It held for the store, for batches and for forwarded servers. |
+| A saved write survives any one replica, a power cut of all, and both together. | kept | 1,170,516 checks, also before format 13. No write was acknowledged while two disks of three were blocked. |
+| A client's writes apply in order. Its reads see them and never go backwards, at read copies too. | kept | 2,587,037 values read, of which 674,600 in pages. It held through 72 commands that set the number of copies. |
+| A replica or copy that is cut off answers for only about a second. | kept | No read missed a write that was a second old. |
+| Linearizable reads, tokens, versions, leases and expiry | kept | |
+| A node with an old, empty or corrupt disk catches up before it answers. | kept | 5,818 first answers. A vote shows only if it loses a write. |
+| A fourth server stops a shard that has two bad disks. | kept | Four times. The shards went on with nothing lost once the true disks were back. |
+| Moves, repair and the drain of a dead machine keep every promise. | kept | Each cluster got well by itself after every fault. |
+| This release runs beside `0d5881fc`, and a server can go back until the format is raised. | kept | Servers started 70 times as `0d5881fc`. Three of those panicked when a power cut failed their flush, which is that release's way to exit. This build never panicked. |
+| A stream's messages come in order and at most once, and its handler starts at most once. | kept | No stream ended well with a message missing. |
+| A cancelled upload is never taken for a whole one. | kept within the stated limit | The Python server read once more, as the manual says. None of 438 was saved. |
+| A stream ends within 5 s of its host's death. | kept within 20 ms | The latest of 91 reached its Python client after 5.02 s. |
+| A forwarded server gets no write that ends as `UNAVAILABLE`. | kept within the stated limit | Of 11,414 such writes, 25 had run. Each of those was open when its gateway was killed. |
+| A method runs only under its own name, and keeps its status and trailers. | kept | |
+| Each call of a batch has its own outcome, also beside servers without batches. | kept | |
+| From 20 servers, shards start without a few absent ones after a power cut. | kept | `lab/fleet/scale.py 100 --steps power,absent --pack`: all were ready in 5.7 s. With one left off, 99% of the other 970 shards served in 7.8 s. That script does not look for lost writes. On a far busier machine, an earlier build took 25 and 14 s, and once had not bootstrapped when we stopped it after 110 s. |
+| Overload, the targets for speed, shares of cores, grants, and a stream's bounded memory | not checked | |
+| Volatile caches, zones and cells of many servers, copies that lack memory, flushes, and the order of late `noreply` writes across gateways | not checked | |
+| Forced recovery, backups, memory images, clocks, full disks, names, attached services, tonic and security | not checked | |
+
+### Can the checkers fail?
+
+- The store's checker passed its 114 made-up records. In a real record it found planted stale reads, and a lost, a repeated and a refused write.
+- Without the recorder, two old disks among three servers lose writes, as [the table of faults](../docs/faults.md#the-table) says. The checker then reported 9,262 losses.
+- The checker of forwarded servers found all 14 errors that were planted in a real record. That of batches found each of six in a made-up one.
+
+Two of our own first tries were wrong. One took a watch for a write at the gateway that had no descriptors, although its host knew it as a read. The other left a gateway running through the two old disks. That gateway remembered the lost writes and refused to read, so the checker saw errors and no loss. Both were mended before the runs above.
+
+### The README and the fuzzers
+
+From a fresh clone of `31051391`, the README's first command built and ran, and all its 10,000 pages were whole and right. `cargo xtask test` passed its format, lints and build, and we stopped it once its tests were running. The machine already had nextest and the optional programs.
+
+All 17 fuzzers ran for 30 s or more, on 7.7 million inputs, and found nothing. On `31051391`, `gateway_binary` had failed within 100 inputs: a malformed quiet read ends its connection, as it does in `0d5881fc`, where the target and one line of the manual expected the connection to stay open. Those two were corrected, and the gateway was not changed.
+
 ## A check of `1a9cabc2`
 
 A model that wrote none of the code recorded native clients and gateways on a durable and a volatile cache, on three CPUs of a busy machine. Ten runs made over 6 million requests through 360 faults, with 3 to 6 servers, and three of them mixed in servers of `0be6ce6b`. An audit of disk faults added 260,000 requests. At most one disk was bad at a time.

@@ -37,7 +37,7 @@ Each row is one run of `peak --on sim --copies 16 --seconds 0.05`, on 1,000 serv
 
 The third row is both a change of rig and the gain. Each builder's last write to each shard is drawn from its rate. With the old rule, 77% of the writes would still have probed, by calculation. The last row also has stamps that are asked of each replica apart, and the question after a millisecond.
 
-**That still misses, by 0.003 points.** By the workload's sizes a quarter of the writes are longer than the prefix of 622 bytes, and so wait for a grant. A whole packet for writes would spare about half of those, but 500 writers at once would then overflow a port. That was not tried.
+**That still misses, by 0.003 points.** By the workload's sizes a quarter of the writes are longer than the prefix of 622 bytes, and so wait for a grant. A whole packet for writes would spare about half of those, but 500 writers at once would then overflow a port. They now [go whole by chance](prefix.md#writes-that-go-whole-by-chance).
 
 ## Tests
 

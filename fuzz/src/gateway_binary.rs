@@ -15,6 +15,8 @@ pub(crate) const RESPONSE_MAGIC: u8 = 0x81;
 const HEADER_BYTES: usize = 24;
 const STATS: u8 = 0x10;
 const QUITS: [u8; 2] = [0x07, 0x17];
+const QUIET_READS: [u8; 4] = [0x09, 0x0d, 0x1e, 0x24];
+const INVALID: [u8; 2] = [0x00, 0x04];
 
 pub(crate) fn run(input: &[u8]) {
     compare(&[&[REQUEST_MAGIC], input]);
@@ -33,13 +35,19 @@ pub(crate) fn run(input: &[u8]) {
     for request in &requests {
         let (opcode, opaque) = (request[1], &request[12..16]);
         let reply = replies.next_if(|reply| reply[1] == opcode && reply[12..16] == *opaque);
-        let is_quiet = matches!(opcode, 0x09 | 0x0d | 0x11..=0x1a | 0x1e | 0x24);
+        let is_quiet = QUIET_READS.contains(&opcode) || matches!(opcode, 0x11..=0x1a);
         assert!(reply.is_some() || is_quiet, "a request has no reply");
-        if QUITS.contains(&opcode) && request.len() == HEADER_BYTES {
+        let is_cut = reply.is_some_and(|it| ends_connection(it));
+        if is_cut || QUITS.contains(&opcode) && request.len() == HEADER_BYTES {
             break;
         }
     }
     assert!(replies.next().is_none(), "a reply has no request");
+}
+
+/// Stock clients lose their place after a quiet read's error, so that is the last reply.
+pub(crate) fn ends_connection(reply: &[u8]) -> bool {
+    reply[0] == RESPONSE_MAGIC && QUIET_READS.contains(&reply[1]) && reply[6..8] == INVALID
 }
 
 fn requests_in(mut input: &[u8]) -> Vec<Vec<u8>> {

@@ -14,7 +14,7 @@ use bytes::Buf;
 use oncue_gateway::{Limits, serve_one};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::gateway_binary;
+use crate::gateway_binary::{self, ends_connection};
 use crate::gateway_store::Model;
 
 /// In an input, this byte stands for the end of a read.
@@ -37,11 +37,14 @@ pub(crate) fn compare(pieces: &[&[u8]]) {
     let stream = pieces.concat();
     let lines = Vec::from_iter(stream.split_inclusive(|&byte| byte == b'\n'));
     let in_turn = converse(&lines, 0, limits);
+    // The requests behind such a close have no reply, and may or may not have started.
+    let is_cut = in_turn.replies.first() == Some(&gateway_binary::RESPONSE_MAGIC)
+        && lasting_part(&in_turn.replies).last().is_some_and(|it| ends_connection(it));
     for (pieces, seed) in [(&[&stream[..]][..], 1), (pieces, 1 + pieces[0].len() as u64)] {
         let pipelined = converse(pieces, seed, limits);
         let is_same = lasting_part(&pipelined.replies) == lasting_part(&in_turn.replies);
         assert!(is_same, "pipelining changed the replies");
-        assert!(pipelined.contents == in_turn.contents, "pipelining changed the writes");
+        assert!(is_cut || pipelined.contents == in_turn.contents, "pipelining changed the writes");
     }
     // With no memory to borrow, the cuts do decide what is refused. But nothing may panic.
     converse(pieces, 1, Limits { buffer_bytes: 0, ..limits });

@@ -20,3 +20,6 @@ Our guess, which is not traced, is that a stall loses the 10 ms of work, and tha
 **Cost.** A mild overload of batched calls takes longer to count as lasting: up to 100 ms after its first loss, for an excess of a tenth.
 
 With handlers of a millisecond on one core, [a third of the timeout can be enough](a-short-closed-loop-starves-its-callers.md). Half is enough with handlers of 600 µs and mixed timeouts: in `a_deep_loop_of_slow_calls_with_mixed_timeouts_loses_none`, 1 read and 42 writes failed of 114 each. Since [long calls are kept in order](../slow-calls.md), 24 reads and 33 writes fail. That has not been traced.
+
+**A trace of that test** shows its core running one call in every two turns. Its simulated host reads the socket before it ends the handler whose turn is over. So a granted request is charged for that handler twice, as its wait in the socket and as a queue, and is deferred again: 116 calls took 236 grants.
+With the two steps in the other order, the test loses no call. That changes the rig and not the product, so it is not made, and it would not mend the real loop of the other test.

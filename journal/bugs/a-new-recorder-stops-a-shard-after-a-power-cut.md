@@ -21,4 +21,4 @@ Among three servers it takes no power cut. If one dies and another reboots, `rep
 **What holds.** The status advises draining the heir, and adding it again. On real processes the shard then served 200 of 200 keys in the same epoch, after a power cut and after copies were put back.
 That advice was only for disks that "were not restored". It now also covers a whole cluster that was put back on purpose, as does the manual.
 
-**Test.** `a_power_cut_while_its_only_recorder_is_replaced_stops_no_shard` is expected to fail. `a_recorder_that_has_lost_its_disk_vouches_for_nothing_even_after_a_restart` follows the advice, and passes.
+**Test.** `a_power_cut_while_its_only_recorder_is_replaced_stops_no_shard` and `among_three_servers_a_dead_one_is_replaced_although_another_has_rebooted` are expected to fail. `a_recorder_that_has_lost_its_disk_vouches_for_nothing_even_after_a_restart` follows the advice, and passes.

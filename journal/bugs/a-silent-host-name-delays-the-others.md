@@ -13,3 +13,5 @@
 **What is still open.** Each round still takes that one timeout, so a new address can be two of them late. To go on without the slow names would make their claims to an address stale, and have a server with a slow resolver [listen at an old one](silent-dns-holds-up-repair.md). Look-ups that stay open from round to round, as those of services' names do, have not been tried.
 
 **Tests.** `the_waits_for_slow_names_do_not_add_up`. `an_answer_is_given_while_another_name_is_silent` is expected to fail.
+
+**A limit of that test.** Its resolver borrows from the test's own frame, so no look-up can outlive the call that it wants to return. A fix must replace it with one that owns its state.

@@ -8,4 +8,4 @@
 
 **Fix.** The opening says so, and a host refuses a write that is opened as a read. A host without descriptors still takes its caller's word. A decline after a message is an error.
 
-**Test.** `a_write_that_has_run_never_looks_safe_to_open_again`.
+**Test.** `a_write_that_has_run_never_looks_safe_to_open_again`. A grpcio client with a retry policy, whose upload had run at two servers, now gets `UNIMPLEMENTED`, and neither server starts it.

@@ -30,3 +30,21 @@ Deferred requests were then granted by class, so that no class need leave room i
 | three quarters | critical first | 98.4 to 99.1 | 99.5 |
 | three quarters | critical first, and background last | 98.8 to 99.4 | 100 |
 | as long as they can still be served | the same | 98.5 to 99.6 | 99.5 |
+
+**A later attempt** is in the commit "Try sparing normal pages in a flood of background ones", and is not shipped. Once normal pages may wait longer, most that fail are shed by the cutoff: their level wanders over its slack, since it is also charged for working the queue off.
+So the controller kept a mean of what normal and critical pages would bring with no cutoff. While that was under 0.9 of the capacity, they had no level and no term for the queue, and could wait for as long as left them time for their own work.
+
+These are twenty seeds each, as the mean and the worst. The last column counts the seeds of ten in which callers that pause for 50 ms keep an overload up past its retest, as in `callers_that_pause_before_they_try_again_do_not_keep_an_overload_up`.
+
+| deferred requests are granted | normal pages whole, % | critical, at worst | kept up |
+|---|---|---|---|
+| by age, with nobody spared, as it ships | 98.1, 96.9 | 100 | 0 |
+| by age | 99.5, 98.6 | 98.4 | 0 |
+| by age, and normal pages wait for 0.7 of their timeout | 99.4, 98.8 | 99.4 | 0 |
+| critical first | 99.1, 97.0 | 99.4 | 0 |
+| critical first, and background as if a quarter of its timeout younger | 99.3, 98.1 | 100 | 0 |
+| critical first and background last, only while normal pages are spared, as in that commit | 99.4, 97.6 | 99.4 | fails that test |
+| the same throughout an overload | 99.6, 99.0 | 100 | 5 |
+
+All but the first pass the marked test on its own seed, and only the last on every seed. Its order alone keeps the overload up in 7 of ten. Our guess is that background requests which were let in are then passed until they are lost, and that the retest takes those losses for a lasting overload.
+A trace of a like variant found no normal page shed by a caller. What fails is a clump that is longer than the timeout allows. To refuse a background request as shed once a normal one passes it has not been tried.

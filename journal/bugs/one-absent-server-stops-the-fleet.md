@@ -22,4 +22,6 @@ The argument needs the map to go back too. It does not show that the wait is nee
 **What holds.** The status names the server to start or drain, and draining it lets every shard go on with no new epoch. In the second history that gives old values, and the status warns of it.
 Among five or more, servers whose machines have stayed up still speak for a few absent ones, except for [a recorder in a recovery election](a-dead-recorder-stops-restarted-processes.md).
 
-**Tests.** `shards_that_have_their_replicas_serve_although_one_of_five_servers_does_not_boot` is expected to fail. `shards_that_have_their_replicas_serve_although_a_tenth_of_24_servers_do_not_boot`, `after_a_power_cut_the_status_names_the_absent_server_and_draining_it_ends_the_wait` and `servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent` pass.
+**It needs no power cut.** A machine that reboots while a server is absent cannot hear that one, so it speaks for nobody until that server is back or drained. With a map file, one of twelve servers died, three others rebooted in turn, and then three processes restarted together. The 3 of 36 shards that those held stopped, although none had a replica on the dead server.
+
+**Tests.** `shards_that_have_their_replicas_serve_although_one_of_five_servers_does_not_boot` and `restarted_processes_serve_although_others_have_rebooted_while_a_distant_server_is_absent` are expected to fail. `shards_that_have_their_replicas_serve_although_a_tenth_of_24_servers_do_not_boot`, `after_a_power_cut_the_status_names_the_absent_server_and_draining_it_ends_the_wait` and `servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent` pass.

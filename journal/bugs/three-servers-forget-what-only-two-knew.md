@@ -37,7 +37,7 @@ Records are made after the acknowledgement. So two bad disks still undo these wr
 
 | cluster | the writes | a rule that would save them | what that would cost |
 |---|---|---|---|
-| four or more servers | The last second's, or those of up to 15 s if the recorders died or stopped saving then. After that the pair has no warrant. | A write that lacks its third replica waits for a recorder's flush. | A round trip and a flush more for each such write, and recorders whose work grows with the fleet's writes. |
+| four or more servers | The last second's, and those of up to 15 s more if the recorders died or stopped saving then. After that the pair has no warrant. | A write that lacks its third replica waits for a recorder's flush. | A round trip and a flush more for each such write, and recorders whose work grows with the fleet's writes. |
 | three servers and etcd | The last second's, those of an outage of etcd, and all if etcd goes back with the disks. | Such a write waits for etcd. | One dead server and an outage of etcd stop the shard. |
 
 A third replica that answers while it catches up is the pair's witness too, so the writes that it has yet to receive count as missed. With etcd, [three bad disks of four](an-empty-recorder-passes-for-a-new-one.md#the-shards-that-the-empty-server-held) are a trade-off as well.

@@ -5,6 +5,7 @@ Run the same command on every machine at once, as root, with its own name for --
 
     machines="lab/fleet/machines.py --me $(hostname) --servers $(echo s{0..63}) --builders $(echo b{0..15})"
     $machines --sizes 4 64 --results out up         # founds sixteen clusters of 4, and one of 64
+    $machines --sizes 4 64 --results out copies 16  # of each shard, or one on each server
     $machines --sizes 4 64 --results out load --seeds 1 2 3
     lab/fleet/machines.py report FOLDER             # once every machine's results are under it
 
@@ -95,6 +96,7 @@ class Machine:
 
     def serve(self, size):
         self.spawn(f"serve-{size}.log", self.oncue, "serve", "--benchmarks",
+                   f"--core-wait-max-ms={self.options.core_wait_max_ms}",
                    f"--name=s{self.cluster(size)[0].index(self.me)}", f"--http={self.ip}:{HTTP_PORTS + size}",
                    "--map", self.home(size) / "map.toml", "--data-dir", self.home(size) / "data")
 
@@ -126,6 +128,14 @@ class Machine:
         if self.me in self.servers:
             self.serve_bare()
             self.wait_until_ready()
+
+    def copies(self):
+        for size in self.options.sizes:
+            first, path = self.cluster(size)[0][0], self.home(size) / "map.toml"
+            if self.me == first:
+                self.run("cluster", "copies", self.options.count, "--map", path)
+            self.share(first, path)
+        os.sync()
 
     def start(self):
         started = time.monotonic()
@@ -159,7 +169,7 @@ class Machine:
                  f"--slo-us={options.slo_us}"]
         if system in CONTROLS:
             return self.spawn(f"{name}.pages", self.bare, "pages", *flags, *CONTROLS[system],
-                              *bare_addresses(servers))
+                              "--map", self.home(size) / "map.toml", *bare_addresses(servers))
         bench = self.spawn(f"{name}.log", self.oncue, "bench", *flags, "--on=cluster",
                            "--cluster", self.home(size) / "map.toml", f"--timeout-ms={options.timeout_ms}",
                            "--json", options.results / f"{name}.pages")
@@ -236,12 +246,14 @@ def main():
     add("--builders", nargs="+", metavar="HOST", default=[])
     add("--racks", type=int, default=4, help="(4)")
     add("--sizes", type=int, nargs="+", default=[4], help="how many servers make one cluster (4)")
+    add("--core-wait-max-ms", type=int, default=1, help="of the servers (1)")
     add("--interface", default="eth0", help="by which the machines reach each other (eth0)")
     add("--programs", type=Path, default="target/release", help="(target/release)")
     add("--dir", type=Path, default="/var/tmp/oncue-machines", help="for maps and data")
     add("--results", type=Path, default=".", help="for logs and figures")
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("up")
+    commands.add_parser("copies").add_argument("count", type=int)
     commands.add_parser("start")
     commands.add_parser("report").add_argument("folder", type=Path)
     add = commands.add_parser("load").add_argument

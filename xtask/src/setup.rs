@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use oncue_testing::{META_MEMCACHE, Need, PACKAGES, PYTHON, PYTHON_LINTS, PYTHON_PATH};
+use oncue_testing::{META_MEMCACHE, Need, PYTHON, PYTHON_LINTS, PYTHON_PATH, packages};
 
 use crate::run_checked;
 
@@ -17,7 +17,7 @@ const SERVICES: [(&str, &str); 4] = [
 ];
 
 pub(crate) fn run() -> Result<()> {
-    let missing = Vec::from_iter(PACKAGES.iter().filter(|it| !it.is_installed()).map(|it| it.name));
+    let missing = Vec::from_iter(packages().filter(|it| !it.is_installed()).map(|it| it.name));
     if !missing.is_empty() {
         let advice = format!("install {} in another way", missing.join(" "));
         run_checked(as_root("apt-get").arg("update"), &advice)?;

@@ -160,7 +160,6 @@ fn a_child_of_fork_gets_errors_from_its_parents_clients_and_hides_no_death() {
 }
 
 #[test]
-#[ignore = "known bug: a-forked-service-logs-nothing"]
 fn a_service_in_a_child_of_fork_logs_although_its_parent_has_run_one() {
     if !require(Need::Compilers) {
         return;

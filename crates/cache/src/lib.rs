@@ -65,6 +65,9 @@ pub use oncue_store::{
     Write, check_key, key_overhead_bytes, shard_of,
 };
 pub use scan::Scan;
+/// For a restore, which must foresee what a server will allow its volatile replicas.
+#[doc(hidden)]
+pub use server::ceiling_bytes;
 pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]

@@ -17,7 +17,7 @@ use crate::arrival::Arrivals;
 use crate::memory::Account;
 use crate::parser::{Begun, Command, Parser, Request};
 use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
-use crate::pipeline::{Pipeline, SHORT_PIPELINE_BYTES_MAX};
+use crate::pipeline::{Pipeline, READ_AHEAD_BYTES, SHORT_PIPELINE_BYTES_MAX};
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
@@ -25,12 +25,7 @@ use crate::store::Store;
 use crate::tcp;
 use crate::{Shared, clock};
 
-/// How far a read may reach past the value that is being received. What it brings is not known
-/// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
-/// wait for a read of the same key, and so for a flush of their own.
-const READ_AHEAD_BYTES: usize = 128;
-
-/// The same for requests that are all going to be refused.
+/// How much is read at once of requests that are all going to be refused.
 const REFUSED_BYTES: usize = 1024;
 
 /// A value of this size fits in a connection's allowance.
@@ -310,6 +305,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
         let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
         self.arrivals.look(self.pipeline.woken_at(now), now, unread);
+        self.pipeline.look_ahead(&self.parser, &mut self.socket);
         while self.has_room_in_backlog()
             && !self.is_leaving()
             && self.pipeline.has_room(now)
@@ -490,7 +486,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             line_bytes @ READ_AHEAD_BYTES.. if self.pipeline.is_full(now) => 8 * line_bytes,
             _ => 0,
         };
-        let least = if self.pipeline.is_refusing(now) { REFUSED_BYTES } else { READ_AHEAD_BYTES };
+        let least = match self.pipeline.is_refusing(now) {
+            true => REFUSED_BYTES,
+            false => self.pipeline.read_ahead_bytes(),
+        };
         missing_bytes + guess.max(least)
     }
 
@@ -500,7 +499,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             if self.parser.has_met_date() {
                 self.pipeline.count_times_from(Timing::of_dates(read_at));
             }
-            let Some(request) = request else { return };
+            let Some(request) = request else {
+                return self.pipeline.look_ahead(&self.parser, &mut self.socket);
+            };
             if let Command::FlushAll(delay) = request.command
                 && request.is_unheeded()
             {

@@ -42,6 +42,11 @@ pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
         self.tcp().map_or(0, tcp::unread_bytes)
     }
 
+    /// Copies the start of the input that has come, and takes none. Returns how much it copied.
+    fn peek(&mut self, buffer: &mut [u8]) -> usize {
+        self.tcp().map_or(0, |stream| tcp::peek(stream, buffer))
+    }
+
     /// How much input it may have taken from its socket, and not given out yet.
     const HELD_BYTES_MAX: usize = 0;
 
@@ -146,6 +151,18 @@ impl<Client: Stream> Socket<Client> {
         self.received_bytes = self.input.len();
         self.unanswered_bytes += buffer.filled().len();
         Poll::Ready(Ok(buffer.filled().len()))
+    }
+
+    /// A copy of the input, with up to `bytes_max` of what the next reads would add to it.
+    pub(crate) fn look_ahead(&mut self, bytes_max: usize) -> BytesMut {
+        let (mut copy, start) = (self.input.clone(), self.input.len());
+        // What is in the intake comes before what is in the stream.
+        if self.intake.len() == 0 {
+            copy.resize(start + bytes_max, 0);
+            let bytes = self.stream.peek(&mut copy[start..]);
+            copy.truncate(start + bytes);
+        }
+        copy
     }
 
     /// Moves what has come into the intake, as far as that has room.

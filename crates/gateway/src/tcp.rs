@@ -7,12 +7,12 @@
 use std::io;
 use std::net::Shutdown;
 use std::num::NonZero;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use nix::libc::{self, c_int};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::socket::{getsockopt, setsockopt};
+use nix::sys::socket::{MsgFlags, getsockopt, recv, setsockopt};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
@@ -161,6 +161,14 @@ pub(crate) fn segments_received(stream: &TcpStream) -> Option<u32> {
 /// How much has arrived and is still to be read.
 pub(crate) fn unread_bytes(stream: &TcpStream) -> usize {
     rustix::io::ioctl_fionread(stream).map_or(0, |bytes| bytes as usize)
+}
+
+/// Copies the start of that. With nothing there, it would use up the one report of a reset.
+pub(crate) fn peek(stream: &TcpStream, buffer: &mut [u8]) -> usize {
+    match unread_bytes(stream) {
+        0 => 0,
+        _ => recv(stream.as_raw_fd(), buffer, MsgFlags::MSG_PEEK).unwrap_or(0),
+    }
 }
 
 #[cfg(test)]

@@ -30,6 +30,12 @@ impl Stream for &mut Secured<'_> {
         Some(self.get_ref().0)
     }
 
+    /// It sees only the rest of the record that is being read.
+    fn peek(&mut self, buffer: &mut [u8]) -> usize {
+        let mut text = self.get_mut().1.reader().into_first_chunk().unwrap_or_default();
+        io::Read::read(&mut text, buffer).unwrap_or(0)
+    }
+
     fn holds_input(&mut self) -> bool {
         self.get_mut().1.reader().into_first_chunk().is_ok_and(|text| !text.is_empty())
     }

@@ -10,6 +10,7 @@ use oncue_operate::metrics::{Durations, Page};
 use tonic::Code;
 
 use crate::Shared;
+use crate::page::Tally;
 
 #[derive(Default)]
 pub(crate) struct Counts {
@@ -20,6 +21,7 @@ pub(crate) struct Counts {
     calls: [AtomicU64; 1 + ErrorCode::COUNT],
     call_times: Durations,
     pub(crate) page_times: Durations,
+    pub(crate) pages: Tally,
 }
 
 impl Counts {
@@ -70,6 +72,7 @@ impl Monitor {
         page.histogram("gateway_call_seconds", help, &[], &counts.call_times.read());
         let help = "From a page's metadata being read to its last call or read having ended.";
         page.histogram("gateway_page_seconds", help, &[], &counts.page_times.read());
+        counts.pages.add_to(&mut page);
         page
     }
 }

@@ -83,6 +83,12 @@ impl Principal {
     #[inline]
     pub fn denial(&self, [service, method]: [&str; 2], needed: Access) -> Option<String> {
         (self.access < Some(needed)).then(|| {
+            // These calls are reads, whatever their stream is.
+            if oncue_sched::STREAM_METHODS.contains(&method) {
+                let advice = "add it to that service's `read` in the policy, or to its `write` for \
+                              a stream that writes";
+                return format!("{} may not use the streams of {service}; {advice}", self.name);
+            }
             let advice = format!("add it to that service's `{}` in the policy", needed.name());
             format!("{} may not call {service}/{method}; {advice}", self.name)
         })
@@ -127,5 +133,20 @@ impl Principal {
             all
         });
         all.iter().find(|it| it.access == access).expect("a name is kept with every access")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_workload_that_is_denied_a_stream_is_told_of_both_rights() {
+        let stranger = Principal { name: "web", access: None, rights: &[] };
+        let why = stranger.denial(["feed", "stream.open"], Access::Read).unwrap();
+        assert!(
+            why.contains("`read`") && why.contains("`write`") && !why.contains("open"),
+            "{why}"
+        );
     }
 }

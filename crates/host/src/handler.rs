@@ -70,6 +70,10 @@ impl dyn Divided {
 /// One method's code. It runs on a polling core, so it must not block.
 pub type Handler = Box<dyn Fn(Request) -> Started + Send + Sync>;
 
+/// Is shown the payloads of requests that are about to run one after another on this core, so that
+/// they can wait for memory together. Nobody has checked them, and some may not run after all.
+pub type Prefetch = Arc<dyn Fn(&[&[u8]]) + Send + Sync>;
+
 /// A service, ready to run.
 pub struct Hosted {
     /// Its name, its share and its methods.
@@ -84,6 +88,16 @@ pub struct Hosted {
     pub fallback: Option<Handler>,
     /// How many of its calls may be in progress, if it works away from the cores.
     pub slots: Option<Slots>,
+    /// What is shown the requests of the method with this name. Services may share one.
+    pub prefetch: Option<(&'static str, Prefetch)>,
+}
+
+impl Hosted {
+    /// One for each method.
+    pub(crate) fn prefetches(&self) -> impl Iterator<Item = Option<Prefetch>> {
+        let of = |name| self.prefetch.as_ref().filter(|it| it.0 == name).map(|it| it.1.clone());
+        self.spec.methods.iter().map(move |method| of(method.name))
+    }
 }
 
 /// What a host can tell of access to `services` before it has queued a request. A policy may change

@@ -58,7 +58,7 @@ pub use dialer::{Dialer, Ticket, Unmade, new_cancel_id};
 pub use error::Error;
 pub use executor::{Executor, Task};
 pub use guest::{Guest, Order, Unfinished, this_core};
-pub use handler::{Divided, Handler, Hosted, Poller, Request, Started, panicked};
+pub use handler::{Divided, Handler, Hosted, Poller, Prefetch, Request, Started, panicked};
 pub use lane::{MakeRequest, finish_at_once, make_request};
 pub use method_names::{MethodName, method_name, name_method};
 pub use notes::{Listener, Messenger};

@@ -128,26 +128,9 @@ pub enum Unanswered {
     #[error(transparent)]
     Error(CallError),
     /// As [`Outcome::Busy`].
-    #[error("the call was refused: {}", explain(*.0))]
+    #[error("the call was refused: {0}")]
     Busy(Refusal),
     /// As [`Outcome::Timeout`].
     #[error("no answer came in time; check that its servers are up and have this host's secret")]
     Timeout,
-}
-
-fn explain(why: Refusal) -> &'static str {
-    match why {
-        Refusal::Overloaded => "its service is overloaded; try again later, or add capacity",
-        Refusal::Deadline => "it could not have started in time; give it longer, or add capacity",
-        Refusal::Declined => "its servers would not run it; try again later, or see their logs",
-        Refusal::Unreachable => {
-            "its servers are silent; check that they are up and share our secret"
-        }
-        Refusal::CallerOverloaded => "this host is overloaded; make fewer calls, or give it cores",
-        Refusal::Full => {
-            "its server has no memory left for it; if it is a write to a cache, delete keys or raise \
-             the limit, and if not, have fewer calls open at once and look for handlers that hang"
-        }
-        Refusal::Stopped => "this client's host is not running; start it, and keep it alive",
-    }
 }

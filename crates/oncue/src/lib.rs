@@ -58,7 +58,7 @@ pub use oncue_host::{
     StreamStats, Task, Times, Unanswered, machine_generation, now,
 };
 #[doc(hidden)]
-pub use oncue_host::{is_nowhere, is_on_a_core, wake_after_turn};
+pub use oncue_host::{Prefetch, is_nowhere, is_on_a_core, wake_after_turn};
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,
     UnknownChoice,
@@ -73,6 +73,6 @@ pub use service::Service;
 pub use service::{Offer, Streaming};
 pub use spans::{Span, SpanSubject, Tracer, set_tracer};
 #[doc(hidden)]
-pub use stream::{ByteReceiver, ByteSender, Chunk};
+pub use stream::{ByteReceiver, ByteSender, Chunk, set_stream_budget};
 pub use stream::{Loss, Receiver, Sender, StreamError, StreamMethod};
 pub use trace::Trace;

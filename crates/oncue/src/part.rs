@@ -53,6 +53,10 @@ impl Part {
         Self { changes, ..self }
     }
 
+    pub(crate) fn number(self) -> u32 {
+        self.number
+    }
+
     pub(crate) fn append_to(self, request: &mut Buffer) {
         request.extend_from_slice(&self.name.to_le_bytes());
         request.extend_from_slice(&self.count.to_le_bytes());
@@ -91,6 +95,10 @@ pub(crate) struct Addressee {
 impl Addressee {
     pub(crate) fn new(host: Arc<ArcSwap<Vec<SocketAddr>>>, name: &str, services: &[&str]) -> Self {
         Self { host, name: hash(name), services: services.iter().map(|it| hash(it)).collect() }
+    }
+
+    pub(crate) fn addresses(&self) -> Arc<Vec<SocketAddr>> {
+        self.host.load_full()
     }
 
     pub(crate) fn serves(&self, part: Part) -> bool {

@@ -5,13 +5,15 @@
 
 use std::collections::HashMap;
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use oncue_host::Started;
 use oncue_proto::{Answer, Call};
 use parking_lot::Mutex;
 
-use crate::{Buffer, Error, ErrorCode, Outcome, Sink, Trace, Unanswered, trailer};
+use crate::context::Entrance;
+use crate::{Buffer, Error, ErrorCode, Outcome, Part, Sink, Trace, Unanswered, trailer};
 
 static TRACER: OnceLock<Box<dyn Tracer>> = OnceLock::new();
 
@@ -45,6 +47,10 @@ pub trait Span: Send + Sync {
 
     /// Marks it as failed.
     fn fail(&self, why: &str);
+
+    /// Says where it ran, or may have: a call has the addresses of its replicas, and a handler
+    /// those of its host. A call also has its shard, if its service was found by name.
+    fn locate(&self, _servers: &[SocketAddr], _shard: Option<u32>) {}
 
     /// Calls `run` once, as this thread's current span.
     fn enter(&self, run: &mut dyn FnMut());
@@ -115,6 +121,7 @@ fn start(
     let name = oncue_host::method_name(call.method);
     let name = name.as_deref().map_or(["?"; 2], |name| name.each_ref().map(String::as_str));
     let span = tracer.start(SpanSubject::Call(name), &parent(own));
+    span.locate(&Vec::from_iter(call.replicas.addresses()), part.map(Part::number));
     call.is_traced = trailer::append(&mut call.payload, Some(&span.trace()), part);
     span
 }
@@ -143,11 +150,11 @@ impl Sink for Watched {
 /// Calls a handler with its request's `trace`, within a span if that is sampled.
 #[inline]
 pub(crate) fn handle(
-    name: [&str; 2],
+    entrance: &Entrance,
     trace: Option<Trace>,
     handler: impl FnOnce(Option<Trace>) -> Started,
 ) -> Started {
-    let Some(span) = start_handler(name, trace.as_ref()) else { return handler(trace) };
+    let Some(span) = start_handler(entrance, trace.as_ref()) else { return handler(trace) };
     let judged = |span: &dyn Span, answer| {
         judge(span, &answer);
         answer
@@ -170,11 +177,11 @@ impl SliceSpans {
     /// Starts one if the call is sampled. Returns the trace that its handler should have.
     pub(crate) fn add(
         &mut self,
-        name: [&str; 2],
+        entrance: &Entrance,
         place: usize,
         trace: Option<Trace>,
     ) -> Option<Trace> {
-        let Some(span) = start_handler(name, trace.as_ref()) else { return trace };
+        let Some(span) = start_handler(entrance, trace.as_ref()) else { return trace };
         let trace = span.trace();
         self.0.push((place, span));
         Some(trace)
@@ -194,9 +201,11 @@ impl SliceSpans {
 }
 
 #[inline]
-fn start_handler(name: [&str; 2], trace: Option<&Trace>) -> Option<Box<dyn Span>> {
+fn start_handler(entrance: &Entrance, trace: Option<&Trace>) -> Option<Box<dyn Span>> {
     let parent = trace.filter(|it| it.is_sampled())?;
-    Some(TRACER.get()?.start(SpanSubject::Handler(name), parent))
+    let span = TRACER.get()?.start(SpanSubject::Handler(entrance.name), parent);
+    span.locate(&entrance.addressee.addresses(), None);
+    Some(span)
 }
 
 fn within<T>(span: &dyn Span, run: impl FnOnce() -> T) -> T {

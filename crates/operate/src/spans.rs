@@ -1,10 +1,12 @@
 //! oncue's spans as OpenTelemetry's.
 
+use std::net::SocketAddr;
+
 use oncue::{Error, SpanSubject, Trace};
 use opentelemetry::trace::{
     SpanBuilder, SpanContext, SpanKind, Status, TraceContextExt, TraceFlags, Tracer, TracerProvider,
 };
-use opentelemetry::{Context, KeyValue};
+use opentelemetry::{Context, KeyValue, StringValue, Value};
 
 /// Gives `provider` a span for each page, call and handler of this process whose trace is sampled.
 ///
@@ -66,6 +68,18 @@ impl oncue::Span for Span {
 
     fn fail(&self, why: &str) {
         self.0.span().set_status(Status::error(why.to_owned()));
+    }
+
+    fn locate(&self, servers: &[SocketAddr], shard: Option<u32>) {
+        let span = self.0.span();
+        span.set_attributes(shard.map(|it| KeyValue::new("oncue.shard", i64::from(it))));
+        if let [server] = servers {
+            span.set_attribute(KeyValue::new("server.address", server.ip().to_string()));
+            span.set_attribute(KeyValue::new("server.port", i64::from(server.port())));
+        } else {
+            let all: Vec<StringValue> = servers.iter().map(|it| it.to_string().into()).collect();
+            span.set_attribute(KeyValue::new("oncue.servers", Value::Array(all.into())));
+        }
     }
 
     fn enter(&self, run: &mut dyn FnMut()) {

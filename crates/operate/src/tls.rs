@@ -20,7 +20,7 @@ use tokio_rustls::{Accept, TlsAcceptor};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a gateway needs to speak TLS. It keeps up with its files.
-pub struct Tls(Arc<RwLock<ServerConfig>>);
+pub struct Tls(Arc<RwLock<Arc<ServerConfig>>>);
 
 impl Tls {
     /// Reads PEM files. With `client_authority`, a client must show a certificate that it signed.
@@ -38,7 +38,7 @@ impl Tls {
             client_authority: client_authority.map(PathBuf::from),
         };
         let marks = files.marks();
-        let config = Arc::new(RwLock::new(files.read()?));
+        let config = Arc::new(RwLock::new(Arc::new(files.read()?)));
         let followed = Arc::downgrade(&config);
         let follow = oncue_log::vital(move || files.follow(marks, &followed));
         let thread = std::thread::Builder::new().name("oncue-tls".into()).spawn(follow);
@@ -48,30 +48,27 @@ impl Tls {
 
     /// What makes handshakes, offering these application protocols.
     pub fn acceptor(self, protocols: &[&str]) -> Acceptor {
-        Acceptor { tls: self, protocols: protocols.iter().map(|it| it.as_bytes().into()).collect() }
+        let protocols = protocols.iter().map(|it| it.as_bytes().into()).collect();
+        Arc::make_mut(&mut self.0.write()).alpn_protocols = protocols;
+        Acceptor(self)
     }
 }
 
 /// Makes each handshake with the files as they were last read.
-pub struct Acceptor {
-    tls: Tls,
-    protocols: Vec<Vec<u8>>,
-}
+pub struct Acceptor(Tls);
 
 impl Acceptor {
     /// Begins a client's handshake.
     pub fn accept<Stream: AsyncRead + AsyncWrite + Unpin>(&self, stream: Stream) -> Accept<Stream> {
-        let mut config = ServerConfig::clone(&self.tls.0.read());
-        config.alpn_protocols.clone_from(&self.protocols);
-        TlsAcceptor::from(Arc::new(config)).accept(stream)
+        let config = Arc::clone(&self.0.0.read());
+        TlsAcceptor::from(config).accept(stream)
     }
 }
 
 /// One with no files.
 impl From<TlsAcceptor> for Acceptor {
     fn from(fixed: TlsAcceptor) -> Self {
-        let config = ServerConfig::clone(fixed.config());
-        Self { protocols: config.alpn_protocols.clone(), tls: Tls(Arc::new(config.into())) }
+        Self(Tls(Arc::new(Arc::clone(fixed.config()).into())))
     }
 }
 
@@ -92,7 +89,7 @@ impl Files {
         paths.map(|path| path.metadata().ok().map(mark)).collect()
     }
 
-    fn follow(&self, mut in_use: Vec<Mark>, config: &Weak<RwLock<ServerConfig>>) {
+    fn follow(&self, mut in_use: Vec<Mark>, config: &Weak<RwLock<Arc<ServerConfig>>>) {
         let mut refused = Vec::new();
         loop {
             std::thread::sleep(POLL_INTERVAL);
@@ -102,8 +99,10 @@ impl Files {
                 continue;
             }
             match self.read() {
-                Ok(new) => {
-                    (*config.write(), in_use) = (new, marks);
+                Ok(mut new) => {
+                    let mut config = config.write();
+                    new.alpn_protocols.clone_from(&config.alpn_protocols);
+                    (*config, in_use) = (Arc::new(new), marks);
                     tracing::info!("using the changed TLS files");
                 }
                 // It tries again all the same, since the cause may be a lack of descriptors.

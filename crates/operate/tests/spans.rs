@@ -5,16 +5,18 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue::{Config, Failure, Host, Method, Service, Trace};
-use opentelemetry::trace::{Status, Tracer, TracerProvider};
+use oncue::{Config, Failure, Host, Method, Part, Service, Trace};
+use opentelemetry::trace::{SpanKind, Status, Tracer, TracerProvider};
 use opentelemetry_sdk::error::OTelSdkResult;
-use opentelemetry_sdk::trace::{SdkTracerProvider, SpanData, SpanExporter};
+use opentelemetry_sdk::trace::{SdkTracer, SdkTracerProvider, SpanData, SpanExporter};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Writes, so that each handler runs once.
 const OUTER: Method<(), ()> = Method::write("test", "outer");
 const INNER: Method<(), ()> = Method::write("test", "inner");
 const EVEN: Method<u32, ()> = Method::write("test", "even").batched();
+/// A read, so that it leaves a silent replica.
+const READ: Method<(), ()> = Method::read("test", "read");
 
 #[derive(Debug)]
 struct Exporter(mpsc::Sender<SpanData>);
@@ -47,6 +49,7 @@ fn a_sampled_page_is_one_tree_of_spans_and_another_has_none() {
     let own_shard = shard.clone();
     let service = Service::new("test")
         .handle(INNER, move |_, ()| own_tracer.in_span("own", |_| Err(Failure::Error("no".into()))))
+        .handle(READ, |_, ()| Ok(()))
         .handle_batch(EVEN, 3, |_, numbers| {
             let judge = |it| if it % 2 == 0 { Ok(()) } else { Err(Failure::Error("odd".into())) };
             numbers.into_iter().map(judge).collect()
@@ -87,4 +90,32 @@ fn a_sampled_page_is_one_tree_of_spans_and_another_has_none() {
     paths.sort();
     let path = |mark| format!("view > page > Client test/even{mark} > Server test/even{mark}");
     assert_eq!(paths, ["", "", "", "!", "!", "!"].map(path));
+    check_places((&host, &client), &tracer, &ended);
+}
+
+/// A call names its shard and replicas, and its handler the one that ran it.
+fn check_places(
+    (host, client): (&Host, &oncue::Client),
+    tracer: &SdkTracer,
+    ended: &mpsc::Receiver<SpanData>,
+) {
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let replicas = [host.address(), silent.local_addr().unwrap()];
+    let part = Part::new("test", 4, 3);
+    let _serving = oncue::Serving::new(host.address(), "test", 4, [3].into());
+    let shard = client.shard(&replicas).unwrap().asking_for(part);
+    tracer.in_span("view", |_| block_on(client.call(&shard, READ, ()))).into_result().unwrap();
+    let spans = Vec::from_iter(ended.try_iter());
+    let noted = |kind, key| {
+        let span = spans.iter().find(|it| it.span_kind == kind).unwrap();
+        span.attributes.iter().find(|it| it.key.as_str() == key).unwrap().value.to_string()
+    };
+    assert_eq!(noted(SpanKind::Client, "oncue.shard"), "3");
+    assert!(
+        replicas
+            .iter()
+            .all(|it| noted(SpanKind::Client, "oncue.servers").contains(&it.to_string()))
+    );
+    let server = ["server.address", "server.port"].map(|key| noted(SpanKind::Server, key));
+    assert_eq!(server.join(":"), host.address().to_string());
 }

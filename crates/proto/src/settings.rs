@@ -138,6 +138,12 @@ impl Settings {
         share.saturating_sub(ANNOUNCEMENT_WIRE_BYTES).min(u16::MAX.into()) as u32
     }
 
+    /// The longest write that may come whole without a grant, by chance. What 500 such writers send
+    /// then varies by about a sixteenth, and the port's buffer has a third to spare.
+    pub(crate) fn whole_write_bytes_max(&self) -> u32 {
+        4 * self.standing_prefix_bytes()
+    }
+
     /// A message of up to this size is mostly headers, so holding it back would gain nothing.
     pub(crate) fn tiny_bytes(&self) -> usize {
         2 * ANNOUNCEMENT_WIRE_BYTES

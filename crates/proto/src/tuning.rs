@@ -171,6 +171,18 @@ pub(crate) const MOVED_SHARE_MAX: f32 = 0.125;
 /// A replica's chance of being chosen is (1 - load) to this power.
 pub(crate) const STEERING_POWER: i32 = 8;
 
+/// A server counts as slow once the share of its round trips that are late is this much over that
+/// of its caller's others. Chance, or one short stall, makes less of a difference.
+pub(crate) const LATENESS_SLACK: f32 = 0.125;
+
+/// The most load that slowness counts as. It leaves a server about one call in a hundred, and is
+/// under [`ONSET_LOAD`], so a slow replica takes its share before a quick one is overloaded.
+pub(crate) const LATENESS_LOAD_MAX: f32 = 0.45;
+
+/// How long a caller believes that a server is slow. Only a call can show otherwise, and each one
+/// may make a page late, so it is longer than [`NEWS_MEMORY`].
+pub(crate) const LATENESS_MEMORY: Duration = Duration::from_secs(2);
+
 /// A call that holds a core for this long is *long*. It is worth the messages that let a read wait
 /// at several replicas, and a forecast counts it as a call and not only as time. Servers go by
 /// this, and tell their callers.

@@ -143,7 +143,11 @@ impl Cost {
         {
             return;
         }
-        let sample_ns = took_ns.min(self.longest_ns());
+        // Two stalls would otherwise take a brief method's mean beyond brief. Its reads would then
+        // need a send for each service, just when their host has a backlog.
+        let is_settled = runs == MEAN_OF_RUNS - 1 && !self.has_turned_slow();
+        let longest_ns = if is_settled { OUTLIER_FACTOR * mean_ns } else { self.longest_ns() };
+        let sample_ns = took_ns.min(longest_ns);
         let sum_ns = mean_ns * u64::from(runs) + sample_ns;
         // Racing updates lose a sample, which is harmless.
         self.mean_ns.store((sum_ns / u64::from(runs + 1)).max(1), Relaxed);

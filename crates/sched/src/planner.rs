@@ -21,6 +21,19 @@ pub struct Scan {
     remaining: usize,
 }
 
+/// Where the work that a core has picked stands among the host's long turns. That is settled as it
+/// is picked, since any core's run may make its method long before it has started.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Room {
+    /// It is not long.
+    #[default]
+    Needless,
+    /// It is counted among them.
+    Held,
+    /// It is long, and may not start.
+    Lacking,
+}
+
 /// One core's decisions, and what it remembers from one to the next.
 pub struct Planner {
     pub(crate) home: usize,
@@ -35,8 +48,8 @@ pub struct Planner {
     /// The lane that the core last took over. The next scan starts after it, or with many cores
     /// gone the lanes that come late in the order would never be reached.
     stood_in_at: usize,
-    /// Whether the work that was picked last is counted among the host's long turns.
-    pub(crate) is_in_long_turn: bool,
+    /// That of the work that was picked last.
+    pub(crate) room: Room,
     /// Lanes with answers that are being held a moment, to share a send with others.
     unflushed_lanes: u64,
 }
@@ -53,7 +66,7 @@ impl Planner {
             was_away: false,
             scanned_at: Time::ZERO,
             stood_in_at: core % lanes,
-            is_in_long_turn: false,
+            room: Room::Needless,
             unflushed_lanes: 0,
         }
     }
@@ -173,45 +186,55 @@ impl Planner {
                 } else if scheduler.long_turns.has_room(service) {
                     choice = choice.into_iter().chain(choose(lanes, queue)).min();
                 } else if let Some(late) = lanes.with_queue(queue, |it| it.pop_late(now, service)) {
+                    self.room = Room::Lacking;
                     return Some(late);
                 }
             }
             best = choice.map_or(self.home, |(_, queue)| queue);
         }
-        let (work, is_in_long_turn) = self.take(now, best, scheduler, lanes, order()).unzip();
-        self.is_in_long_turn = is_in_long_turn == Some(true);
+        let (work, room) = self.take(now, best, scheduler, lanes, order).unzip();
+        self.room = room.unwrap_or_default();
         self.helping = self.helping.filter(|_| work.is_some());
         work
     }
 
-    /// Takes from one queue, and says whether it has counted a long turn in.
-    fn take<L: Lanes>(
+    /// Takes from one queue, and counts a long turn in.
+    fn take<L: Lanes, Order: Iterator<Item = usize>>(
         &self,
         now: Time,
         queue: usize,
         scheduler: &Scheduler,
         lanes: &mut L,
-        order: impl Iterator<Item = usize>,
-    ) -> Option<(Work<L::Task>, bool)> {
+        order: impl Fn() -> Order,
+    ) -> Option<(Work<L::Task>, Room)> {
         let long_turns = &scheduler.long_turns;
         if let Some(service) = queue.checked_sub(self.lanes) {
             return lanes.with_queue(queue, |queue| {
                 let has_begun = queue.waiting() > 0 && long_turns.try_begin(service);
-                Some((queue.pop(now, has_begun.then_some(service).into_iter())?, true))
+                Some((queue.pop(now, has_begun.then_some(service).into_iter())?, Room::Held))
             });
         }
-        let work = lanes.with_queue(queue, |queue| queue.pop(now, order))?;
-        // Long work is in a lane's queue only if its long queue was busy when it came.
-        let claim = work.claim();
-        let has_begun = scheduler.is_long(claim) && long_turns.try_begin(claim.target.service);
-        Some((work, has_begun))
+        loop {
+            let work = lanes.with_queue(queue, |queue| queue.pop(now, order()))?;
+            let service = work.claim().target.service;
+            if !scheduler.is_long(work.claim()) {
+                return Some((work, Room::Needless));
+            } else if long_turns.try_begin(service) {
+                return Some((work, Room::Held));
+            }
+            // One slow run or one stall makes a method long while others of its requests are in
+            // the lanes' queues. Those may still have most of their time, so they wait for room.
+            if let Err(work) = lanes.push(now, self.lanes + service, work) {
+                return Some((work, Room::Lacking));
+            }
+        }
     }
 
     /// Whether a sleeping core should be woken as this one starts a turn: because more work is
     /// waiting, or to look after this one's lane and timers through a long turn.
     #[inline]
     pub fn needs_company(&self, lanes: &impl Lanes) -> bool {
-        self.has_backlog(lanes) || self.is_in_long_turn
+        self.has_backlog(lanes) || self.room == Room::Held
     }
 
     /// Records time that `service` had without a claim: the rest of a turn that was cut short.

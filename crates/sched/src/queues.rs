@@ -9,7 +9,7 @@ use std::time::Duration;
 use oncue_proto::{Claim, RequestHandle, Time, Workers};
 
 use crate::tuning::SHARE_QUEUE_AFTER;
-use crate::{Lending, Queue, Scheduler};
+use crate::{Lending, Queue, Scheduler, Work};
 
 /// A host's lanes and queues, as one core sees them. Others may change them between any two calls.
 pub trait Lanes {
@@ -28,6 +28,15 @@ pub trait Lanes {
         queue: usize,
         action: impl FnOnce(&mut Queue<Self::Task>) -> Option<T>,
     ) -> Option<T>;
+
+    /// Adds `work` to a queue, or gives it back if that is full or another core has it.
+    #[expect(clippy::result_large_err, reason = "to box the work would allocate for each request")]
+    fn push(
+        &mut self,
+        now: Time,
+        queue: usize,
+        work: Work<Self::Task>,
+    ) -> Result<(), Work<Self::Task>>;
 
     /// Claims one visit to a lane if no core has visited it for `left_for`.
     fn take_over(&mut self, lane: usize, now: Time, left_for: Duration) -> bool;

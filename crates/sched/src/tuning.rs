@@ -50,9 +50,13 @@ pub const FIRST_COST: Duration = SEND;
 /// A cost is the mean of about this many runs, which leaves an eighth of one run's deviation.
 pub const MEAN_OF_RUNS: u32 = 32;
 
-/// A run counts for at most this many times the mean, or [`HALF_WAIT`] if that is more, since a
-/// longer one is more likely a stalled core. A cost of 5 ms is still learned in three runs.
+/// A run counts for at most this many times the mean, since a longer one is more likely a stalled
+/// core. One of the first, or a second long one in a row, may count for [`HALF_WAIT`] if that is
+/// more, so a cost of 5 ms is still learned in three runs.
 pub const OUTLIER_FACTOR: u64 = 8;
+
+/// The most that a turn's sends add to its handlers' costs. The link holds back any more.
+pub const SENDS_A_TURN_MAX: Duration = SEND.saturating_mul(20);
 
 /// A method's reads run on the core that read them after this many calls in a row that each ended
 /// in one short turn.

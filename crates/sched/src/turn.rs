@@ -12,8 +12,11 @@ use std::time::Duration;
 
 use oncue_proto::{Claim, Ready, Target, Time, Workers};
 
+use crate::planner::Room;
 use crate::queue::too_late_at;
-use crate::tuning::{BUSY_TAKE_OVER_AFTER, CONTENDED_AFTER, MERGE_WINDOW, SEND, SHARE_QUEUE_AFTER};
+use crate::tuning::{
+    BUSY_TAKE_OVER_AFTER, CONTENDED_AFTER, MERGE_WINDOW, SEND, SENDS_A_TURN_MAX, SHARE_QUEUE_AFTER,
+};
 use crate::{Course, Lanes, Planner, Presence, Scheduler};
 
 /// What a core does with the next request of its turn.
@@ -57,7 +60,7 @@ impl Planner {
         presence.expect_back_at(now + 2 * scheduler.cost(claim.target));
         presence.note_running(Some(claim));
         self.turn.begin(now, Duration::from_nanos(claim.cost_ns), None);
-        self.turn.lacks_room = !self.is_in_long_turn && scheduler.is_long(claim);
+        self.turn.lacks_room = self.room == Room::Lacking;
     }
 
     /// Says that the core has taken these brief `reads` of one caller.
@@ -110,7 +113,7 @@ impl Planner {
         presence: &Presence,
     ) {
         presence.note_running(None);
-        if std::mem::take(&mut self.is_in_long_turn) {
+        if std::mem::take(&mut self.room) == Room::Held {
             scheduler.long_turns.end(claim.target.service);
         }
         let took = now - self.turn.began_at;
@@ -128,12 +131,13 @@ impl Planner {
         self.charge(now, self.home, scheduler);
     }
 
-    /// The handlers that ran share the rest of the turn, which is mostly the send.
+    /// The handlers that ran share the rest of the turn, which is mostly the send. A stall there
+    /// says nothing of them, and would make every method of a caller's reads look slow at once.
     #[inline]
     fn charge(&mut self, now: Time, lane: usize, scheduler: &Scheduler) {
         let Turn { began_at, runs, .. } = &mut self.turn;
         let rest = now - runs.iter().fold(*began_at, |at, &(_, took, _)| at + took);
-        let share = rest.checked_div(runs.len() as u32).unwrap_or_default();
+        let share = rest.min(SENDS_A_TURN_MAX).checked_div(runs.len() as u32).unwrap_or_default();
         for (target, took, course) in runs.drain(..) {
             self.picker.charge(target.service, took + share);
             scheduler.note_turn(lane, target, took + share, course);

@@ -348,6 +348,11 @@ impl Lanes for TwoLanes {
         action(&mut self.0[queue])
     }
 
+    fn push(&mut self, now: Time, queue: usize, work: Work<usize>) -> Result<(), Work<usize>> {
+        self.0[queue].push(now, work);
+        Ok(())
+    }
+
     /// Both were left at time zero.
     fn take_over(&mut self, _: usize, now: Time, left_for: Duration) -> bool {
         now - Time::ZERO > left_for
@@ -375,4 +380,59 @@ fn after_a_handler_a_core_with_a_queue_reads_a_left_lane_but_runs_its_work_only_
         }
     };
     assert_eq!([80, 120, 180].map(lanes_chosen_at), [(0, 0), (1, 0), (1, 1)]);
+}
+
+#[test]
+fn queued_work_whose_method_turns_long_waits_for_room_and_lets_its_neighbours_pass() {
+    let (scheduler, [big, small]) = scheduler(Lending::Lent);
+    let (now, presence) = (Time::ZERO, Presence::default());
+    let claim = |target| scheduler.claim(0, target, Commitment::Committed);
+    let mut lanes = TwoLanes([(); 4].map(|()| Queue::new(2, WAIT_MAX)));
+    for (task, target) in [small, small, small, big].into_iter().enumerate() {
+        lanes.0[0].push(now + COST * task as u32, Work::Resume { task, claim: claim(target) });
+    }
+    scheduler.settle(claim(small), 5 * WAIT_MAX);
+    let mut planners = [(); 3].map(|()| Planner::new(&scheduler, 0, 2));
+    let mut pick = |planner: &mut Planner| match planner.pick(now, &scheduler, &mut lanes, |_| true)
+    {
+        Some(Work::Resume { task, claim }) => (task, claim),
+        _ => panic!("there is work"),
+    };
+    // Its neighbour's guarantee leaves it two cores.
+    let [(0, first), (1, _), (3, _)] = planners.each_mut().map(&mut pick) else {
+        panic!("the third has to wait")
+    };
+    planners[0].end_turn(now, first, &scheduler, &presence);
+    assert_eq!(pick(&mut planners[0]).0, 2);
+}
+
+const BRIEF: Duration = Duration::from_micros(20);
+
+fn with_a_brief_method() -> (Scheduler, Target) {
+    let (scheduler, [target, _]) = untrained(Lending::Lent);
+    (0..100).for_each(|_| scheduler.settle(scheduler.claim_turn(0, target), BRIEF));
+    assert!(scheduler.runs_at_once(target));
+    (scheduler, target)
+}
+
+#[test]
+fn a_stall_in_a_handler_leaves_a_brief_method_brief() {
+    // Only some runs are learned from, by the work that has gone before them.
+    for earlier_runs in 0..10 {
+        let (scheduler, target) = with_a_brief_method();
+        for took in [vec![BRIEF; earlier_runs], vec![3 * WAIT_MAX]].concat() {
+            scheduler.settle(scheduler.claim_turn(0, target), took);
+        }
+        assert!(scheduler.is_brief(target), "after {earlier_runs}");
+    }
+}
+
+#[test]
+fn a_stall_in_a_send_does_not_make_its_method_slow() {
+    let ((scheduler, target), presence) = (with_a_brief_method(), Presence::default());
+    let (mut planner, claim) = (Planner::new(&scheduler, 0, 2), scheduler.claim_turn(0, target));
+    planner.begin_turn(Time::ZERO, &claim, &scheduler, &presence);
+    planner.note_run(target, BRIEF, Course::default());
+    planner.end_turn(Time::ZERO + 3 * WAIT_MAX, claim, &scheduler, &presence);
+    assert!(scheduler.runs_at_once(target) && !is_held_back(&scheduler, target));
 }

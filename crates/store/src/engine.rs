@@ -44,7 +44,7 @@ pub struct Conditions {
     pub disk_has_room: bool,
     /// Which entries it can take.
     pub intake: Intake,
-    /// What one flush of it usually takes.
+    /// What the flush of a stamp costs its writes.
     pub flush_time: std::time::Duration,
     /// Whether the server is about to stop, so that others should lead.
     pub is_handing_over: bool,

@@ -20,6 +20,7 @@ mod distance;
 mod edit;
 mod engine;
 mod epoch;
+pub mod failover;
 pub mod gate;
 mod history;
 pub mod hot;

@@ -240,6 +240,11 @@ impl<'a> Get<'a> {
         Ok((Self { request, others, key: &[] }, rest))
     }
 
+    /// Starts to fetch what each of these reads will need of its view, for all of them together.
+    pub fn prefetch_all(reads: impl Iterator<Item = (&'a Self, &'a View)> + Clone) {
+        View::prefetch_all(reads.map(|(get, view)| (view, get.key, get.request.seen.get())));
+    }
+
     /// Whether `view` is of the shard that the caller means, and has what the caller has seen.
     #[inline]
     pub fn is_held_by(&self, view: &View) -> Holds {

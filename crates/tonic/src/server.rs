@@ -80,8 +80,10 @@ impl Schema {
             let path: &'static str = format!("/{name}/{method}").leak();
             let method = &path[path.len() - method.len()..];
             let declared = match kind {
-                Kind::Write => RawMethod::raw_write(name, method),
-                Kind::Read | Kind::Streaming { .. } => RawMethod::raw_read(name, method),
+                Kind::Write | Kind::Streaming { is_read: false } => {
+                    RawMethod::raw_write(name, method)
+                }
+                Kind::Read | Kind::Streaming { is_read: true } => RawMethod::raw_read(name, method),
             };
             let server = server.clone();
             service = if let Kind::Streaming { is_read } = kind {
@@ -127,8 +129,8 @@ pub fn service_without_schema(name: &'static str, server: impl Server) -> Servic
     })
 }
 
-async fn handle(
-    server: impl Server,
+async fn handle<Answerer: Server>(
+    server: Answerer,
     (uri, kind): (Uri, Kind),
     context: Context,
     request: Received,
@@ -141,8 +143,8 @@ async fn handle(
     };
     status::deny_streaming(&mut response);
     if kind == Kind::Write {
-        status::forbid_retry(&mut response.headers);
-        status::forbid_retry(&mut response.trailers);
+        status::forbid_retry::<Answerer>(&mut response.headers);
+        status::forbid_retry::<Answerer>(&mut response.trailers);
     }
     Ok(encode(&response))
 }

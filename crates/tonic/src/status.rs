@@ -11,6 +11,7 @@ use http::{HeaderMap, HeaderValue};
 use oncue::{ErrorCode, ErrorKind, StreamError, Unanswered};
 use tonic::{Code, Status};
 
+use crate::Server;
 use crate::envelope::Envelope;
 
 const STREAMS: &str = "oncue-method-streams";
@@ -51,7 +52,7 @@ pub(crate) fn error_in(response: &Envelope) -> Option<ErrorCode> {
 }
 
 /// Turns the `UNAVAILABLE` of a write that has run into `INTERNAL`, since clients retry the first.
-pub(crate) fn forbid_retry(fields: &mut HeaderMap) {
+pub(crate) fn forbid_retry<Answerer: Server>(fields: &mut HeaderMap) {
     let code = fields.get(Status::GRPC_STATUS).map(|code| Code::from_bytes(code.as_bytes()));
     if code != Some(Code::Unavailable) {
         return;
@@ -59,9 +60,15 @@ pub(crate) fn forbid_retry(fields: &mut HeaderMap) {
     // The details repeat the code, and some clients believe that copy.
     fields.remove(Status::GRPC_STATUS_DETAILS);
     let original = Status::from_header_map(fields).expect("the fields have a code");
+    let advice = match Answerer::IS_PROXY {
+        true => "See its server's log",
+        false => {
+            "If its handler had changed nothing, have it use `oncue_tonic::busy` or \
+                  `oncue_tonic::unchanged`"
+        }
+    };
     let message = format!(
-        "the write has run at least in part, and ended with UNAVAILABLE: {}. If its handler had \
-         changed nothing, have it use `oncue_tonic::busy` or `oncue_tonic::unchanged`",
+        "the write has run at least in part, and ended with UNAVAILABLE: {}. {advice}",
         original.message()
     );
     Status::internal(message).add_header(fields).expect("a message is escaped for its field");

@@ -232,7 +232,7 @@ pub(crate) fn accept<Answerer: Server>(
             Err(status) if status::is_busy(&status) => return Err(Failure::Busy),
             Err(status) => (crate::server::failed(status).headers, None),
         };
-        let forbid_retry = if is_read { |_: &mut _| () } else { status::forbid_retry };
+        let forbid_retry = if is_read { |_: &mut _| () } else { status::forbid_retry::<Answerer> };
         forbid_retry(&mut headers);
         let fields = encode_fields(&headers);
         sender.send([&(fields.len() as u32).to_be_bytes(), &fields[..]].concat().into()).await?;

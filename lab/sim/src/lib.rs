@@ -41,7 +41,7 @@ mod world;
 pub use calibration::RealRun;
 pub use digest::Digest;
 pub use hardware::Hardware;
-pub use options::{Balance, ComputeReplicas, HotKeys, Options};
+pub use options::{Balance, ComputeReplicas, HotKeys, Options, SlowServers};
 pub use run::{Simulation, measure};
 
 /// Later than anything that happens. Names that end in `_ns` are on the simulation's own clock,

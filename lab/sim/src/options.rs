@@ -32,6 +32,8 @@ pub struct Options {
     /// The network's round trip, in place of the one that `hardware` or a slice would have. No host
     /// is told of it.
     pub round_trip: Option<Duration>,
+    /// Servers whose packets are delayed where no host can see it.
+    pub slow_servers: Option<SlowServers>,
     /// What things cost.
     pub hardware: Hardware,
     /// The bounds on what each replica keeps.
@@ -41,6 +43,15 @@ pub struct Options {
     pub ballast_bytes: usize,
     /// How many threads to use; by default, as many as help. The result does not depend on it.
     pub threads: Option<usize>,
+}
+
+/// Servers that are far away, or whose virtual machines are starved.
+#[derive(Clone, Copy, Debug)]
+pub struct SlowServers {
+    /// One server in this many is slow.
+    pub one_in: usize,
+    /// Each packet to one of them takes this much longer.
+    pub delay: Duration,
 }
 
 /// How callers choose a replica.

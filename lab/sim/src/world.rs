@@ -18,7 +18,7 @@ use rand::seq::index::sample_array;
 use crate::hardware::flight_ns;
 use crate::reports::Reports;
 use crate::streams::Script;
-use crate::{Balance, ComputeReplicas, NEVER, Options};
+use crate::{Balance, ComputeReplicas, NEVER, Options, SlowServers};
 
 /// The service that carries replication. It comes after the workload's own.
 const STORE_SERVICE: &str = "oncue-store";
@@ -181,7 +181,12 @@ impl World {
 
     /// How long a packet that leaves at `at_ns` takes to cross the fabric between two hosts.
     pub(crate) fn flight_ns(&self, at_ns: u64, ends: [usize; 2]) -> u64 {
+        let is_slow = |it: &SlowServers| {
+            ends[1] < self.placement.servers && ends[1].is_multiple_of(it.one_in)
+        };
+        let delay = self.options.slow_servers.filter(is_slow).map_or(0, |it| it.delay.as_nanos());
         flight_ns(self.options.hardware.one_way_ns, self.plan.workload.seed, ends, at_ns)
+            + delay as u64
     }
 
     /// How packets between two hosts are being harmed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_bench::measure::Report;
 use oncue_bench::workload::{Bundling, Workload};
 use oncue_proto::{Grants, Prefix};
-use oncue_sim::{ComputeReplicas, Hardware, HotKeys, Options, measure};
+use oncue_sim::{ComputeReplicas, Hardware, HotKeys, Options, SlowServers, measure};
 
 fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
     workload_with(name, "", scale, seconds)
@@ -56,6 +56,18 @@ fn a_long_round_trip_is_felt_by_every_call_and_repeats_on_any_number_of_threads(
     assert_eq!(first.to_json(), second.to_json());
 }
 
+#[test]
+fn reads_go_round_a_server_that_is_slow_and_reports_no_load() {
+    let slow_servers = Some(SlowServers { one_in: 16, delay: Duration::from_millis(3) });
+    for copies in [3, 6] {
+        let mut workload = workload("cache-only", 0.05, 1.0);
+        (workload.copies, workload.warmup_seconds) = (Some(copies), 1.0);
+        let report = run(&workload, &Options { slow_servers, ..on(16) });
+        // It holds a sixteenth of the replicas.
+        assert!(report.calls.within_slo > 0.99, "{report}");
+    }
+}
+
 /// A client's first write to a shard takes three round trips: the probe, the request and the
 /// append. A large one waits for two grants besides.
 #[test]
@@ -64,6 +76,15 @@ fn a_write_over_a_long_round_trip_does_not_wait_for_the_links_earlier_calls() {
     let report = run(&workload("peak", 0.4, 0.02), &options);
     assert!(report.calls.write_latency_us.p50.is_some_and(|us| us < 10_000), "{report}");
     assert!(report.calls.write_latency_us.p99.is_some_and(|us| us < 18_000), "{report}");
+}
+
+/// One ranking call in a hundred takes over 500 µs, which makes its method long for a moment.
+#[test]
+fn a_slow_run_on_one_core_sends_back_nothing_that_another_has_picked() {
+    let calm = Workload { events: Vec::new(), copies: Some(16), ..workload("herd", 1.0, 0.1) };
+    let hardware = Hardware { stalls_per_second: 0.0, ..Hardware::default() };
+    let report = run(&calm, &Options { hardware, ..on(8) });
+    assert_eq!(report.servers.refused_after_admission, 0, "{report}");
 }
 
 #[test]
@@ -245,11 +266,25 @@ fn builders_that_fall_behind_make_calls_late_and_neither_wrong_nor_missing() {
     assert_eq!(late.offered, run(&workload, &on(1)).calls.offered);
 }
 
+/// A replica that has just restarted sends reads elsewhere. The round trip is so long that a second
+/// call would end after 28 ms or more, if it were given time of its own.
 #[test]
 fn a_read_that_goes_from_replica_to_replica_keeps_its_first_deadline() {
-    let report = run(&workload("colocated", 2.5, 0.1), &on(4));
-    // Some call lasts until its deadline. Writes have 22 ms, and reads 20.
+    let restart = "[[event]]\nkind = 'kill'\nat = 0.1\nfor_ms = 50\nservers = 1\ndisk = 'kept'";
+    let options = Options { round_trip: Some(Duration::from_millis(14)), ..on(4) };
+    let report = run(&workload_with("cache-only", restart, 0.02, 1.0), &options);
+    // Writes have 22 ms, and reads 20.
     assert!(report.calls.timeouts > 0, "{report}");
+    assert!((20_000..25_000).contains(&report.calls.outcome_max_us), "{report}");
+}
+
+#[test]
+fn no_call_outlasts_its_deadline_in_an_overload() {
+    let report = run(&workload("colocated", 2.5, 0.1), &on(4));
+    // Some call lasts until its deadline, where one that a replica has refused ends as `Busy`.
+    // Writes have 22 ms, and reads 20.
+    let is_refused_at_last = report.calls.refusal_latency_us.max >= Some(20_000);
+    assert!(report.calls.timeouts > 0 || is_refused_at_last, "{report}");
     assert!((20_000..25_000).contains(&report.calls.outcome_max_us), "{report}");
 }
 

@@ -93,32 +93,30 @@ const GO_MEMCACHE: Package = Package {
 };
 const EXT4_TOOLS: Package = Package { name: "e2fsprogs", probe: &["mkfs.ext4", "-V"] };
 
+const GRPC_STUBS: &[Package] =
+    &[GO, PROTOC, PYTHON_STUBS, GO_MESSAGES, GO_STUBS, GO_GRPC, GO_PROTOBUF, GO_MEMCACHE];
+
 /// Every package that the tests use.
-pub const PACKAGES: &[Package] = &[
-    IPROUTE,
-    NFTABLES,
-    MEMCACHED,
-    MEMCACHED_TOOLS,
-    PYMEMCACHE,
-    PIP,
-    GRPCIO,
-    PROTOBUF,
-    REDIS,
-    COMPILERS,
-    GO,
-    PROTOC,
-    PYTHON_STUBS,
-    GO_MESSAGES,
-    GO_STUBS,
-    GO_GRPC,
-    GO_PROTOBUF,
-    GO_MEMCACHE,
-    ETCD,
-    ETCDCTL,
-    DNSMASQ,
-    PROMETHEUS,
-    EXT4_TOOLS,
-];
+pub fn packages() -> impl Iterator<Item = &'static Package> {
+    const OTHERS: &[Package] = &[
+        IPROUTE,
+        NFTABLES,
+        MEMCACHED,
+        MEMCACHED_TOOLS,
+        PYMEMCACHE,
+        PIP,
+        GRPCIO,
+        PROTOBUF,
+        REDIS,
+        COMPILERS,
+        ETCD,
+        ETCDCTL,
+        DNSMASQ,
+        PROMETHEUS,
+        EXT4_TOOLS,
+    ];
+    OTHERS.iter().chain(GRPC_STUBS)
+}
 
 impl Package {
     /// Whether the tests can use it now.
@@ -211,16 +209,7 @@ impl Need {
             Need::Memccapable => &[MEMCACHED_TOOLS],
             Need::Compilers => &[COMPILERS],
             Need::Go => &[GO, COMPILERS],
-            Need::GrpcStubs => &[
-                GO,
-                PROTOC,
-                PYTHON_STUBS,
-                GO_MESSAGES,
-                GO_STUBS,
-                GO_GRPC,
-                GO_PROTOBUF,
-                GO_MEMCACHE,
-            ],
+            Need::GrpcStubs => GRPC_STUBS,
             Need::OtherUsers => {
                 // Without the capability this would also succeed for that very user.
                 let probe = ["setpriv", "--reuid=65534", "--inh-caps=+dac_override", "true"];

@@ -118,6 +118,7 @@ impl Door {
             let Lodging { name, guaranteed_cores, .. } = **lodging;
             let spec = ServiceSpec { name, guaranteed_cores, methods: Vec::new() };
             Hosted {
+                prefetch: None,
                 spec,
                 handlers: Vec::new(),
                 needs: Vec::new(),

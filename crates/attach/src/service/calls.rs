@@ -179,6 +179,7 @@ mod tests {
         let host = binding.attachments(attachments).start().unwrap();
         let spec = ServiceSpec { name: "test", guaranteed_cores: 0.0, methods: Vec::new() };
         let service = Hosted {
+            prefetch: None,
             spec,
             handlers: Vec::new(),
             needs: Vec::new(),

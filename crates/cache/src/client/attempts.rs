@@ -1,16 +1,13 @@
 //! Attempts at one replica, which end early if its server falls silent and has been replaced.
 //!
-//! A caller cannot tell a dead leader from a slow one, and to give up on a slow one only adds to
-//! its load. So it leaves that to the followers, and asks one of them while it waits.
+//! The rules are in [`oncue_store::failover`], which the simulator uses too.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use oncue::{Buffer, Outcome, RawMethod, Sink, Time};
-use oncue_store::Reading;
 use oncue_store::link::{QUESTION_TIME, TICK};
-use oncue_store::wire::{Again, GetRequest, GetResponse, NO_RANK, Place};
-use zerocopy::{FromBytes, IntoBytes};
+use oncue_store::{Reading, failover};
 
 use super::once::once;
 use super::open_attempts::Replica;
@@ -77,7 +74,6 @@ impl Routes {
         }
     }
 
-    /// The answer to a read that only checks a position names the leader.
     fn ask_who_leads(
         self: &Arc<Self>,
         silent @ (shard, rank): Replica,
@@ -85,12 +81,13 @@ impl Routes {
     ) {
         let (other, deadline) = (self.next_rank(shard, rank), oncue::now() + QUESTION_TIME);
         let (header, _) = self.read_header(shard, deadline, &Reading::default());
-        let header = GetRequest { only_checks: 1, ..header };
-        let question =
-            (self.cache.methods.get, join(&[header.as_bytes(), Place::default().as_bytes()]));
+        let question = (self.cache.methods.get, failover::question(header, join));
         let routes = Arc::clone(self);
-        let hear = move |outcome| {
-            if named_leader(outcome).is_some_and(|leader| leader != rank) && is_unanswered() {
+        let hear = move |outcome: Outcome<Buffer>| {
+            if let Outcome::Response(Ok(answer)) = outcome
+                && failover::is_replaced(rank, &answer)
+                && is_unanswered()
+            {
                 routes.give_up_on(silent);
             }
         };
@@ -109,12 +106,6 @@ impl Routes {
             let _ = catch_unwind(AssertUnwindSafe(|| then(Outcome::Timeout)));
         }
     }
-}
-
-fn named_leader(outcome: Outcome<Buffer>) -> Option<usize> {
-    let Outcome::Response(Ok(response)) = outcome else { return None };
-    let (again, _) = Again::read_from_prefix(response.get(size_of::<GetResponse>()..)?).ok()?;
-    (again.leader != NO_RANK).then_some(again.leader.into())
 }
 
 impl Sink for Routes {

@@ -16,6 +16,10 @@ use crate::{CacheEntry, CopyLayout, REPLICAS_MAX, ShardMap};
 const NEAR_SERVERS_MIN: usize = 32;
 /// More would only make a page slower to plan.
 const NEAR_CELLS_MAX: usize = 4;
+/// Among this many servers, each shard is read in only one of those cells. A session that went from
+/// copy to copy would often find the next one behind. Fewer need the choice to share a page evenly.
+/// See `journal/slow-servers.md`.
+const ONE_COPY_SERVERS_MIN: usize = 24;
 
 /// Where a caller is, which decides the copies that it reads.
 ///
@@ -49,6 +53,8 @@ pub struct Readers {
 #[derive(Clone, Debug)]
 pub struct ReadOrder {
     cells: Vec<usize>,
+    /// In how many of them one shard is read.
+    cells_a_shard: usize,
     domain: Option<String>,
 }
 
@@ -76,7 +82,8 @@ impl ReadOrder {
             }
         }
         cells.truncate(near_cells);
-        Self { cells, domain: domain.clone() }
+        let cells_a_shard = if servers >= ONE_COPY_SERVERS_MIN { 1 } else { near_cells };
+        Self { cells, cells_a_shard, domain: domain.clone() }
     }
 
     /// Where a read of `shard` may start.
@@ -86,7 +93,9 @@ impl ReadOrder {
         shard: usize,
     ) -> Readers {
         let voters = cache.shards[shard].iter().copied();
-        let in_cells = self.cells.iter().filter_map(|&cell| layout.holder_in(shard, cell));
+        let (before, from) = self.cells.split_at(shard % self.cells.len().max(1));
+        let holders = from.iter().chain(before).filter_map(|&cell| layout.holder_in(shard, cell));
+        let in_cells = holders.take(self.cells_a_shard);
         let is_in_domain =
             |&it: &usize| self.domain.is_some() && map.servers[it].domain == self.domain;
         let in_domain = voters.clone().filter(|it| self.cells.is_empty() && is_in_domain(it));
@@ -132,7 +141,7 @@ mod tests {
 
     #[test]
     fn a_caller_reads_one_large_cell_or_several_small_ones_and_can_turn_to_every_voter() {
-        for (servers, copies, near, reach) in [(960, 15, 1, 64), (192, 12, 2, 32), (8, 8, 4, 4)] {
+        for (servers, copies, near, reach) in [(960, 15, 1, 64), (192, 12, 1, 32), (8, 8, 4, 4)] {
             let (map, readers) = readers(servers, copies, None);
             assert_eq!(near_servers(&readers).len(), reach);
             for (it, voters) in readers.iter().zip(&map.caches[0].shards) {

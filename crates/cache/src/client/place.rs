@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use oncue_store::gate::Notice;
@@ -27,13 +27,13 @@ pub(super) struct ShardPlace {
     founding: AtomicU32,
     /// That of `whereabouts`, which a read need not load.
     roster_version: AtomicU32,
-    /// `whereabouts` has changed since the cache was made. Until then a call need not look at it.
-    pub(super) has_changed: AtomicBool,
+    /// Counts the changes of `whereabouts` and `first_calls`, each after it is stored. A route is
+    /// kept for as long as this stays the same, so a call need not look at those.
+    pub(super) changes: AtomicU32,
     pub(super) copy_backoff: CopyBackoff,
     /// The one server that reads go to while it holds the shard, if they are confined.
     pub(super) read_server: Option<SocketAddr>,
     pub(super) whereabouts: ArcSwap<Whereabouts>,
-    /// `whereabouts` is stored anew after each change of this.
     pub(super) first_calls: ArcSwap<FirstCalls>,
     pub(super) replicas: usize,
     pub(super) leader_hint: AtomicUsize,
@@ -69,7 +69,7 @@ impl ShardPlace {
             epoch: AtomicU64::new(0),
             founding: AtomicU32::new(0),
             roster_version: AtomicU32::new(whereabouts.version),
-            has_changed: AtomicBool::new(false),
+            changes: AtomicU32::new(0),
             copy_backoff: CopyBackoff::default(),
             first_calls: ArcSwap::from_pointee(first_calls),
             replicas: whereabouts.addresses.len(),
@@ -123,9 +123,7 @@ impl ShardPlace {
     pub(super) fn follow_copies(&self, first_calls: FirstCalls) {
         if **self.first_calls.load() != first_calls {
             self.first_calls.store(Arc::new(first_calls));
-            // Routes are kept for as long as this is the same in memory.
-            self.whereabouts.rcu(|known| Whereabouts::clone(known));
-            self.has_changed.store(true, Release);
+            self.changes.fetch_add(1, Release);
         }
     }
 
@@ -155,7 +153,7 @@ impl ShardPlace {
         let (version, news) = (news.version, Arc::new(news));
         self.whereabouts
             .rcu(|known| Arc::clone(if is_better(&news, known) { &news } else { known }));
-        self.has_changed.store(true, Release);
+        self.changes.fetch_add(1, Release);
         self.roster_version.fetch_max(version, Relaxed);
         true
     }

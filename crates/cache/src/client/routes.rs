@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, RawMethod, Shard, Sink, Time};
-use oncue_store::Target;
 use oncue_store::wire::{Addressed, Place};
+use oncue_store::{Target, failover};
 use oncue_sync::plain::Mutex;
 
 use super::cache::Cache;
@@ -19,7 +19,7 @@ use super::open_attempts::Attempts;
 use super::place::{Holder, ShardPlace};
 use super::room::Link;
 use super::seen::Sightings;
-use crate::wire::{Whereabouts, call_error};
+use crate::wire::call_error;
 
 type Route<'a> = Cow<'a, Shard>;
 
@@ -41,7 +41,8 @@ struct ShardRoutes {
     hot: Hot,
     /// For as long as the shard stays where it was when the cache was made.
     first: Ways,
-    later: ArcSwapOption<(Arc<Whereabouts>, Ways)>,
+    /// With the count of its place's changes that they were made for.
+    later: ArcSwapOption<(u32, Ways)>,
     hot_in_batches: HotInBatches,
 }
 
@@ -130,22 +131,15 @@ impl Routes {
         only: Option<SocketAddr>,
     ) -> Result<Route<'_>, CallError> {
         let (routes, place) = (&self.shards[shard], self.place(shard));
-        let has_changed = || place.has_changed.load(Ordering::Acquire);
-        if let (Target::Any, Some(route)) = (target, routes.first.usual.get())
-            && !has_changed()
-        {
-            return Ok(Cow::Borrowed(route));
+        let changes = place.changes.load(Ordering::Acquire);
+        if changes == 0 {
+            return routes.first.to(&self.client, place, target, only).map(Cow::Borrowed);
         }
-        let whereabouts = place.whereabouts.load();
-        if !has_changed() {
-            let route = routes.first.to(&self.client, (place, &whereabouts), target, only);
-            return route.map(Cow::Borrowed);
-        }
-        let own = |ways: &Ways| ways.to(&self.client, (place, &whereabouts), target, only).cloned();
+        let own = |ways: &Ways| ways.to(&self.client, place, target, only).cloned();
         match routes.later.load().as_deref() {
-            Some((made_for, ways)) if Arc::ptr_eq(made_for, &whereabouts) => own(ways),
+            Some((made_for, ways)) if *made_for == changes => own(ways),
             _ => {
-                let later = Arc::new((Arc::clone(&whereabouts), Ways::default()));
+                let later = Arc::new((changes, Ways::default()));
                 routes.later.store(Some(Arc::clone(&later)));
                 own(&later.1)
             }
@@ -153,12 +147,8 @@ impl Routes {
         .map(Cow::Owned)
     }
 
-    /// The replica to try when `rank` has not answered, or knows of no leader. One that is away is
-    /// passed over: if it leads after all, the others will say so.
     pub(super) fn next_rank(&self, shard: usize, rank: usize) -> usize {
-        let replicas = self.place(shard).replicas;
-        let mut others = (1..replicas).map(|step| (rank + step) % replicas);
-        others.find(|&other| !self.is_away(shard, other)).unwrap_or((rank + 1) % replicas)
+        failover::next_rank(rank, self.place(shard).replicas, |other| self.is_away(shard, other))
     }
 
     pub(super) fn is_away(&self, shard: usize, rank: usize) -> bool {
@@ -195,13 +185,29 @@ impl Routes {
 }
 
 impl Ways {
+    #[inline]
     fn to(
         &self,
         client: &Client,
-        (place, Whereabouts { addresses, .. }): (&ShardPlace, &Whereabouts),
+        place: &ShardPlace,
         target: Target,
         only: Option<SocketAddr>,
     ) -> Result<&Shard, CallError> {
+        match (target, self.usual.get()) {
+            (Target::Any, Some(route)) => Ok(route),
+            _ => self.find_or_make(client, place, target, only),
+        }
+    }
+
+    fn find_or_make(
+        &self,
+        client: &Client,
+        place: &ShardPlace,
+        target: Target,
+        only: Option<SocketAddr>,
+    ) -> Result<&Shard, CallError> {
+        let whereabouts = place.whereabouts.load();
+        let addresses = &whereabouts.addresses;
         let confined = addresses.iter().position(|&address| Some(address) == only);
         let ranks = confined.map_or(target, Target::Only).ranks(addresses.len());
         let preferred = target.preferred().filter(|&it| confined.is_none() && it < addresses.len());

@@ -115,7 +115,8 @@ impl CacheEntry {
         self.class == Class::Volatile
     }
 
-    pub(crate) fn shard_quota_bytes(&self) -> u64 {
+    /// Each shard's part of its quota, or `u64::MAX` if it has none.
+    pub fn shard_quota_bytes(&self) -> u64 {
         let part = |mib: NonZeroU32| (u64::from(mib.get()) << 20) / self.shards.len() as u64;
         self.quota_mib.map_or(u64::MAX, part)
     }

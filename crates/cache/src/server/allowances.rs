@@ -5,7 +5,7 @@ const STEP_RATIO: u64 = 128;
 
 /// The most that any volatile replica may take, given each one's own quota. What one with a smaller
 /// quota cannot use goes to the others.
-pub(super) fn ceiling_bytes(limit_bytes: u64, durable_bytes: u64, mut quotas: Vec<u64>) -> u64 {
+pub fn ceiling_bytes(limit_bytes: u64, durable_bytes: u64, mut quotas: Vec<u64>) -> u64 {
     let durable_bytes = durable_bytes.next_multiple_of((limit_bytes / STEP_RATIO).max(1));
     let mut left_bytes = limit_bytes.saturating_sub(durable_bytes);
     quotas.sort_unstable();

@@ -21,10 +21,13 @@ use oncue_sync::thread::{self, Thread};
 /// own takes three passes: in through the links, out through them, and applying.
 const PASSES_MAX: usize = 8;
 const VISIT_TIME_MAX: Duration = Duration::from_micros(600);
-/// Some small inputs are costly, such as an append to a large value. After a turn longer than this,
-/// visitors stay away for [`REST_FACTOR`] times as long, so they spend little time in such turns.
+/// Some small inputs are costly, such as an append to a large value. A turn longer than this is
+/// paid for by [`REST_FACTOR`] times as long without one, so visitors spend little time in those.
 const SHORT_TURN_MAX: Duration = Duration::from_micros(300);
 const REST_FACTOR: u32 = 10;
+/// Visitors stay away only once more than this is owed. A lone long turn was mostly just preempted,
+/// and the machine's own thread is preempted more often still. See journal/stamps-and-rests.md.
+const REST_OWED_MAX: Duration = Duration::from_millis(50);
 /// A turn also seems long if the whole process was paused during it.
 const REST_MAX: Duration = Duration::from_secs(1);
 
@@ -173,7 +176,8 @@ impl Driver {
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
         if took > SHORT_TURN_MAX {
-            let visits_from = started_at + took + REST_MAX.min(took * REST_FACTOR);
+            let was_from = Time::from_nanos(machine.visits_from_ns.load(Relaxed));
+            let visits_from = visits_after(was_from, started_at, took);
             machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
         }
         machine.due_at_ns.store(due_at_ns, SeqCst);
@@ -181,6 +185,12 @@ impl Driver {
             wake(&self.timekeeper);
         }
     }
+}
+
+/// From when a machine may be visited after a long turn, if that `was_from` before it.
+fn visits_after(was_from: Time, started_at: Time, took: Duration) -> Time {
+    let paid_to = was_from.clamp(started_at.saturating_sub(REST_OWED_MAX), started_at);
+    paid_to + took + REST_MAX.min(took * REST_FACTOR)
 }
 
 fn wake(thread: &OnceLock<Thread>) {
@@ -314,6 +324,22 @@ mod tests {
         }
         let ending = children::run_test("an_engine_that_panics", ("IS_CHILD", ""));
         assert_eq!(ending.code(), None, "it should have died of a signal");
+    }
+
+    #[test]
+    fn visitors_are_kept_away_only_by_long_turns_that_would_fill_a_tenth_of_the_time() {
+        let took = Duration::from_millis(1);
+        let visited_of_1000 = |every_ms: u64| {
+            let mut from = Time::ZERO;
+            let starts = (0..1000).map(|turn| Time::from_millis(1000 + turn * every_ms));
+            let visited = starts.filter(|&started_at| {
+                let was_from = from;
+                from = visits_after(was_from, started_at, took);
+                was_from <= started_at
+            });
+            (visited.count(), from < Time::from_millis(1000 + 999 * every_ms) + took)
+        };
+        assert_eq!([12, 2].map(visited_of_1000), [(1000, true), (6, false)]);
     }
 
     #[test]

@@ -318,7 +318,7 @@ impl Engine {
             memory_limit_bytes: self.memory_limit_bytes,
             disk_has_room: verdict.has_room,
             intake: verdict.intake,
-            flush_time: self.shared.flush_times.usual(),
+            flush_time: self.shared.flush_times.cost_of_stamp(),
             is_handing_over: self.shared.is_handing_over.load(Ordering::Relaxed),
             others,
         }

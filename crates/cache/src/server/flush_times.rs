@@ -1,4 +1,4 @@
-//! How long one flush usually takes on this disk.
+//! How long one flush usually takes on this disk, and what a stamp costs there.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 const KEPT: usize = 128;
 /// The median is of the latest few, so that it follows a change quickly.
 const MEDIAN_OF: usize = 15;
+/// A stamp delays about this many batches, on a disk that is never idle.
+const BATCHES_HELD_UP: u32 = 2;
 /// An idle disk is not judged by how it once was.
 const AGE_MAX: Duration = Duration::from_secs(10);
 
@@ -20,6 +22,7 @@ pub(super) struct FlushTimes {
     latest: Mutex<VecDeque<(Instant, Duration)>>,
     /// For the engines, which must not wait for that lock.
     usual_ns: AtomicU64,
+    busy_percent: AtomicU64,
 }
 
 impl FlushTimes {
@@ -29,10 +32,22 @@ impl FlushTimes {
         latest.push_front((now, took));
         drop(latest);
         self.usual_ns.store(self.median(now).unwrap_or(took).as_nanos() as u64, Relaxed);
+        let (times, span) = self.recent(now, MEDIAN_OF);
+        // A lone flush fills all of its own span.
+        let busy = self.usual() * times.len().saturating_sub(1) as u32;
+        let percent = (100 * busy.as_nanos()).checked_div(span.as_nanos()).unwrap_or(0);
+        self.busy_percent.store(percent.min(100) as u64, Relaxed);
+    }
+
+    /// What a stamp costs the writes: its own flush, and on a busy disk that time again for the
+    /// batches that then queue behind it. See journal/stamps-and-rests.md.
+    pub(super) fn cost_of_stamp(&self) -> Duration {
+        let held_up_percent = BATCHES_HELD_UP * self.busy_percent.load(Relaxed) as u32;
+        self.usual() * (100 + held_up_percent) / 100
     }
 
     /// The median as of the last flush.
-    pub(super) fn usual(&self) -> Duration {
+    fn usual(&self) -> Duration {
         Duration::from_nanos(self.usual_ns.load(Relaxed))
     }
 
@@ -84,6 +99,17 @@ mod tests {
             (times.met_by_writes(now), times.met_by_writes(now + AGE_MAX)),
             (Some(ms(25)), None)
         );
+    }
+
+    #[test]
+    fn a_stamp_costs_more_than_its_flush_only_on_a_busy_disk() {
+        let cost_us = |(flushes, every_ms): (u32, u64)| {
+            let (times, start) = (FlushTimes::default(), Instant::now());
+            let ends = (0..flushes).map(|it| start + it * Duration::from_millis(every_ms));
+            ends.for_each(|now| times.note(Duration::from_millis(1), now));
+            times.cost_of_stamp().as_micros()
+        };
+        assert_eq!([(1, 1), (50, 200), (50, 2), (50, 1)].map(cost_us), [1000, 1000, 1960, 2860]);
     }
 
     #[test]

@@ -15,7 +15,7 @@
 //!
 //! | module | its job |
 //! |---|---|
-//! | `services` | the handlers, on the polling cores |
+//! | `services`, `prefetch` | the handlers, on the polling cores; fetching their keys ahead |
 //! | `shared`, `inbox` | what waits for the engines and the links, and which engine gets it |
 //! | `slot`, `slots`, `usage` | what the engines publish of each shard, and of their memory |
 //! | `driver` | which thread takes the next turn |
@@ -36,7 +36,7 @@
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
 //! | `lookout` | asking outsiders whether a pair may go on without its third |
 //! | `unwitnessed` | the record of a small cluster, which keeps it in etcd |
-//! | `verdict` | whether a replica may serve, and why not |
+//! | `verdict`, `lapse` | whether a replica may serve, why not, and since when |
 //! | `status`, `turned_away`, `inventory` | what an operator is told |
 
 mod allowances;
@@ -65,10 +65,12 @@ mod inquiry;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod inventory;
+mod lapse;
 mod links;
 mod lookout;
 mod map_saver;
 mod outlets;
+mod prefetch;
 mod pruner;
 mod pulses;
 mod reclaimer;
@@ -99,6 +101,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+pub use allowances::ceiling_bytes;
 pub use config::{MapHook, ReadHook, ServerConfig};
 pub use copies::{CopyStats, ReadCopyStatus};
 pub use disk_stats::DiskStats;
@@ -126,7 +129,7 @@ use self::scrubber::Scrubber;
 use self::shared::Shared;
 use self::slot::Slot;
 use self::workers::{Retired, Worker};
-use crate::wire::STORE_SERVICE;
+use crate::wire::{Methods, STORE_SERVICE};
 use crate::{Error, ReplicaStatus, ShardMap};
 
 const HANDOVER_POLL: Duration = Duration::from_millis(100);
@@ -315,7 +318,11 @@ impl Server {
     pub fn services(&self) -> Vec<Service> {
         let caches = self.config.map.services();
         let hook = &self.config.read_hook;
-        let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
+        let prefetch = prefetch::for_gets(&self.shared);
+        let cache = |name| {
+            let service = services::cache_service(&self.shared, name, hook.clone());
+            (name, service.prefetching(Methods::of(name).get, prefetch.clone()))
+        };
         let store = (
             STORE_SERVICE,
             services::store_service(

@@ -122,6 +122,7 @@ impl Surroundings for Outlets {
             slot.commits.note(&status, now);
             // A store visits every thread that has ever loaded one.
             if slot.status.load().as_deref() != Some(&status) {
+                slot.lapse.note(&status, oncue::now());
                 slot.status.store(Some(Arc::new(status)));
             }
         }

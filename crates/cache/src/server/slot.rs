@@ -11,6 +11,7 @@ use oncue_store::wire::NO_RANK;
 use oncue_store::{Epoch, Latest, Roster, Status, View, WRITE_WEIGHT_BYTES};
 
 use super::commit_watch::CommitWatch;
+use super::lapse::Lapse;
 use crate::wire::{Methods, Whereabouts};
 use crate::{CacheEntry, ServerEntry, ShardMap};
 
@@ -55,6 +56,7 @@ pub(super) struct Slot {
     /// `None` if there is no replica here, or it has stopped.
     pub(super) status: ArcSwapOption<Status>,
     pub(super) commits: CommitWatch,
+    pub(super) lapse: Lapse,
 }
 
 impl Slot {
@@ -91,6 +93,7 @@ impl Slot {
             chunks_written: AtomicU64::new(0),
             status: ArcSwapOption::empty(),
             commits: CommitWatch::default(),
+            lapse: Lapse::default(),
         }
     }
 

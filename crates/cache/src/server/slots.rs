@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use itertools::Itertools;
+use oncue_store::View;
 use rustc_hash::FxHashMap;
 
 use super::slot::Slot;
@@ -36,6 +37,15 @@ struct Known {
 struct Kept {
     by_index: FxHashMap<usize, Arc<Slot>>,
     by_id: FxHashMap<u64, Arc<Slot>>,
+}
+
+/// Where the voters' views are published. That a view is there does not mean that it may be read.
+pub(super) struct Views(Guard<Arc<Kept>>);
+
+impl Views {
+    pub(super) fn of(&self, shard_id: u64) -> Option<&ArcSwapOption<View>> {
+        self.0.by_id.get(&shard_id).map(|slot| &slot.view)
+    }
 }
 
 impl Slots {
@@ -114,6 +124,10 @@ impl Slots {
                 &made
             }
         }))
+    }
+
+    pub(super) fn views(&self) -> Views {
+        Views(self.kept.load())
     }
 
     /// The slot of the shard with this id, if it has a replica here.

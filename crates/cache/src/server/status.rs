@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use oncue_store::{Problem, Status, Withheld};
 
 use super::disk::OTHER_FOUNDING;
+use super::lapse::BRIEF;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::verdict::{self, Circumstances, Verdict};
@@ -125,7 +126,9 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
             let is_peer = |it| roster.members[..slot.replicas].iter().any(|peer| peer.server == it);
             let cause = explain_distance(shared, |server| !may_serve && is_peer(server));
             let cause = cause.map(|it| it + "; until that is mended, ");
-            Some(cause.unwrap_or_default() + &explain(shared, slot, problem, name))
+            let brief = explain_lapse(slot, problem, name);
+            let words = brief.unwrap_or_else(|| explain(shared, slot, problem, name));
+            Some(cause.unwrap_or_default() + &words)
         }
     };
     let status = published.map_or_else(Status::default, |status| (*status).clone());
@@ -251,17 +254,34 @@ fn explain_renewal(
     )
 }
 
+/// All that a replica knows, if it has only just lost touch.
+fn explain_lapse(
+    slot: &Slot,
+    problem: &Problem,
+    name: impl Fn(&usize) -> String,
+) -> Option<String> {
+    let what = match problem {
+        Problem::WaitingFor(ranks) => format!("it has lost touch with {}", list(ranks, name)),
+        Problem::BehindRecord => "it is behind, and hears no replica with the latest writes".into(),
+        _ => return None,
+    };
+    let advice = format!("wait, and look again if that lasts for {} s", BRIEF.as_secs());
+    slot.lapse.is_brief(oncue::now()).then(|| format!("{what}; {advice}"))
+}
+
+fn list(ranks: &[usize], name: impl Fn(&usize) -> String) -> String {
+    let mut names: Vec<_> = ranks.iter().map(name).collect();
+    names.sort_unstable();
+    names.join(" and ")
+}
+
 fn explain(
     shared: &Shared,
     slot: &Slot,
     problem: &Problem,
     name: impl Fn(&usize) -> String,
 ) -> String {
-    let names = |ranks: &[usize]| {
-        let mut names: Vec<_> = ranks.iter().map(&name).collect();
-        names.sort_unstable();
-        names.join(" and ")
-    };
+    let names = |ranks: &[usize]| list(ranks, &name);
     let trust = format!(
         "`oncue shard trust {}/{} --server NAME --force --map FILE`",
         slot.cache, slot.shard

@@ -100,6 +100,23 @@ fn shards_that_have_their_replicas_serve_although_one_of_five_servers_does_not_b
     cut_power_beside(5, &[4]);
 }
 
+/// A server that reboots cannot hear the absent one, so it stays unable to speak for that.
+#[test]
+#[ignore = "known bug: one-absent-server-stops-the-fleet"]
+fn restarted_processes_serve_although_others_have_rebooted_while_a_distant_server_is_absent() {
+    let mut cluster = Cluster::new(12, 12);
+    await_records(&cluster);
+    cluster.stop(9);
+    for server in [5, 6] {
+        cluster.stop(server);
+        cluster.try_start(server).unwrap();
+        wait_until("it has caught up", || is_ready(&cluster, server, 4));
+    }
+    (1..4).for_each(|server| cluster.stop_process(server));
+    (1..4).for_each(|server| cluster.try_start(server).unwrap());
+    wait_until("it serves", || (1..4).all(|server| is_ready(&cluster, server, 1)));
+}
+
 /// The shard's disks are old, and so are those of all its recorders but one.
 #[test]
 fn one_recorder_that_answers_stops_old_disks_while_another_is_absent() {
@@ -194,6 +211,20 @@ fn write_off_beside(old: &[usize]) -> Cluster {
     cluster.map.servers[2].is_written_off = true;
     cluster.publish();
     cluster
+}
+
+#[test]
+fn a_running_replica_advises_accepting_a_loss_only_once_its_peers_have_long_been_silent() {
+    let mut cluster = Cluster::new(3, 1);
+    write(&cluster.session(), Write::set("key", "value"));
+    [1, 2].into_iter().for_each(|server| cluster.stop(server));
+    let mut first = String::new();
+    wait_until("it misses both", || {
+        first = replica(&cluster, 0, 0).and_then(|it| it.problem).unwrap_or_default();
+        first.contains("s1 and s2")
+    });
+    assert!(first.contains("lost touch") && !first.contains("trust"), "{first}");
+    cluster.await_problem(0, "accept the loss");
 }
 
 #[test]

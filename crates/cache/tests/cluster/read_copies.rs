@@ -25,8 +25,8 @@ enum Said {
     Elsewhere,
 }
 
-fn ask(cluster: &Cluster, server: usize, key: &str, seen: Seen) -> Said {
-    let (map, client) = (&cluster.map, cluster.client());
+fn request(cluster: &Cluster, key: &str, seen: Seen) -> Vec<u8> {
+    let map = &cluster.map;
     let voters = map.caches[0].shards[0].iter().filter(|&&it| cluster.runs(it));
     let replicas = voters.flat_map(|&it| cluster.server(it).status());
     let epoch = replicas.filter(|it| it.cache == "test").map(|it| it.epoch).max();
@@ -36,8 +36,12 @@ fn ask(cluster: &Cluster, server: usize, key: &str, seen: Seen) -> Said {
         seen: seen.into(),
         ..GetRequest::new_zeroed()
     };
-    let route = client.shard(&[map.servers[server].address]).unwrap();
-    let request = [request.as_bytes(), key.as_bytes()].concat();
+    [request.as_bytes(), key.as_bytes()].concat()
+}
+
+fn ask(cluster: &Cluster, server: usize, key: &str, seen: Seen) -> Said {
+    let (client, request) = (cluster.client(), request(cluster, key, seen));
+    let route = client.shard(&[cluster.map.servers[server].address]).unwrap();
     let response =
         insist(|| client.call(&route, Method::raw_read("test", "get"), request.clone().into()));
     match GetResponse::read_from_prefix(&response).unwrap() {
@@ -97,6 +101,34 @@ fn copies_come_and_go_on_a_running_cluster() {
     cluster.publish();
     await_said(&cluster, 3, "k199", &Said::Elsewhere);
     wait_until("it holds none", || states(&cluster, 3).is_empty());
+}
+
+#[test]
+fn reads_that_come_together_are_each_answered_as_if_alone_however_bad_the_others_are() {
+    let cluster = cluster();
+    let (client, get) = (cluster.client(), Method::raw_read("test", "get"));
+    let far = Seen { position: u64::MAX, fingerprint: u64::MAX };
+    let good = request(&cluster, "key", Seen::default());
+    let requests = [
+        good[..5].to_vec(),
+        vec![0xff; 100],
+        vec![0; 100],
+        request(&cluster, "key", far),
+        request(&cluster, "", Seen::default()),
+        good,
+    ];
+    for server in [0, COPIES[0]] {
+        let route = client.shard(&[cluster.map.servers[server].address]).unwrap();
+        wait_until("a whole batch is answered", || {
+            let calls = requests.iter().cycle().take(18).map(|it| (&route, it.clone().into()));
+            let outcomes = block_on(client.fan_out(get, calls));
+            let verdicts = outcomes.into_iter().map(|outcome| {
+                let response = outcome.into_result().ok()?;
+                Some(GetResponse::read_from_prefix(&response).unwrap().0.verdict)
+            });
+            verdicts.eq([None, None, None, Some(ELSEWHERE), Some(MISSING), Some(FOUND)].repeat(3))
+        });
+    }
 }
 
 #[test]

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use oncue::{Client, Config, Datapath, Host, Shard};
-use oncue_grpc_gateway::{Gateway, Limits};
+use oncue_gateway::Readiness;
+use oncue_grpc_gateway::{Caches, Gateway, Limits};
 use oncue_names::Names;
+use oncue_operate::Operator;
 use oncue_tonic::{Channel, Locate, Schema};
 use tonic::Status;
 
@@ -88,9 +90,18 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         ..Limits::default()
     };
+    // These buffers are beside what the gateway charges for, so they must shrink with its limit.
+    oncue::set_stream_budget(limits.buffer_bytes / 4);
     runtime.block_on(async {
+        let operator = arguments.gateway.operator()?.map(|operator| match &caches {
+            // With services to forward, a store that is down must not take those away too.
+            Some(caches) if arguments.services.is_empty() => {
+                following(operator, caches, Duration::from_millis(arguments.timeout_ms))
+            }
+            _ => operator,
+        });
         let gateway = Gateway::with_pages(channel, caches, tls, limits);
-        let (monitor, operator) = (gateway.monitor(), arguments.gateway.operator()?);
+        let monitor = gateway.monitor();
         let operator = operator.map(|it| it.with_metrics(move || monitor.metrics().to_string()));
         let stop = signals.begin_serving();
         let listener = node::listen(arguments.listen, "--listen").await?;
@@ -98,6 +109,18 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         node::announce(listener.local_addr()?)?;
         gateway.serve_until(listener, stop).await;
         Ok(())
+    })
+}
+
+/// Makes it ready while some shard of one of `caches` answers.
+fn following(operator: Operator, caches: &Caches, timeout: Duration) -> Operator {
+    let probes = Vec::from_iter(caches.values().map(|session| {
+        let readiness = Readiness::default();
+        tokio::spawn(readiness.clone().keep_probing(session.sibling(), timeout, || 0));
+        readiness
+    }));
+    operator.ready_when(move || {
+        probes.iter().map(Readiness::check).reduce(Result::or).unwrap_or(Ok(()))
     })
 }
 

@@ -6,7 +6,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use oncue::{Config, Host, Outcome};
+use oncue::{Config, Host, Outcome, Refusal};
 use oncue_cache::{Change, Position, Reply, Session, VALUE_BYTES_MAX, Value, Write};
 
 use crate::flags::{self, CacheFlags};
@@ -74,6 +74,11 @@ pub(crate) fn set(SetArguments { target, value, ttl_seconds }: SetArguments) -> 
         change: Change::Set(Value { bytes, flags: 0, ttl }),
     };
     let outcome = node::runtime(1)?.block_on(session.write(write));
+    ensure!(
+        !matches!(outcome, Outcome::Busy(Refusal::Full)),
+        "busy, so nothing was done: the cache is at its quota, or a server at its memory limit; \
+         delete keys or raise that, and see `oncue cluster status`"
+    );
     let reply =
         answer(outcome, host, &target, "no answer in time, so the value may or may not be saved")?;
     ensure!(matches!(reply, Reply::Stored { .. }), "the value was not saved: {reply:?}");

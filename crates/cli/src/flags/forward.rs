@@ -27,7 +27,7 @@ pub(crate) struct ForwardFlags {
     /// How many streams each forwarded service may have open. One caller may have half of them.
     /// They take no slots [default: 16384].
     #[arg(long, value_name = "N", requires = "forward")]
-    streams_max: Option<usize>,
+    streams_max: Option<NonZero<usize>>,
     // Off by default, as is `--read`, for the reasons of the gRPC gateway's flags of these names.
     /// The forwarded services' descriptors, which say what is a read. Without them every call is a
     /// write.
@@ -75,7 +75,8 @@ impl ForwardFlags {
     }
 
     pub(crate) fn service(&self, forwarder: &Forwarder) -> Result<Service> {
-        Ok(self.streams_max.into_iter().fold(forwarder.service()?, Service::streams_max))
+        let limit = self.streams_max.map(NonZero::get);
+        Ok(limit.into_iter().fold(forwarder.service()?, Service::streams_max))
     }
 
     pub(crate) fn listing(&self, host: SocketAddr) -> Result<Option<Listing>> {

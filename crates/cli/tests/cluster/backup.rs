@@ -469,7 +469,6 @@ fn going_back_empties_a_cache_that_was_empty() {
 }
 
 #[test]
-#[ignore = "known bug: a-restore-judges-volatile-room-too-early"]
 fn the_durable_keys_that_a_restore_deletes_make_room_for_its_volatile_ones() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("backup").display().to_string();
@@ -494,4 +493,6 @@ fn the_durable_keys_that_a_restore_deletes_make_room_for_its_volatile_ones() {
         printed(run(&cluster, &check));
         std::thread::sleep(Duration::from_millis(100));
     }
+    // This fails if a volatile key is evicted.
+    printed(run(&cluster, &format!("restore {path} --replace")));
 }

@@ -83,6 +83,28 @@ fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
 }
 
 #[test]
+#[ignore = "known bug: a-new-recorder-stops-a-shard-after-a-power-cut"]
+fn among_three_servers_a_dead_one_is_replaced_although_another_has_rebooted() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    cluster.connect(0).fill(20);
+    kill(cluster.nodes.servers[0].pid);
+    let (request, reply) = cluster.connect(1).fill(20);
+    kill(cluster.nodes.servers[1].pid);
+    let _rebooted = cluster.reboot(&cluster.nodes.servers[1]);
+    await_words(&cluster, "without s0");
+    printed(run(&cluster, &format!("replace s0 {} --no-wait", entry(&cluster, 3))));
+    let _heir = serve(&cluster, 3);
+    wait_until("the shard is whole", || {
+        let status = run(&cluster, "status");
+        let text = String::from_utf8_lossy(&status.stdout);
+        assert!(!text.contains("is lost on s3"), "{text}");
+        status.status.success()
+    });
+    cluster.connect(1).expect(&request, &reply);
+}
+
+#[test]
 fn an_add_that_waits_for_a_new_cache_names_each_step_that_is_left() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "1"]);

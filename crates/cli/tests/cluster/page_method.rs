@@ -11,7 +11,7 @@ use tonic::client::Grpc;
 use tonic::transport::Channel;
 use tonic::{Code, Request, Status, Streaming};
 
-use crate::support::{Cluster, ONCUE, kill, oncue, printed};
+use crate::support::{Cluster, ONCUE, http, kill, oncue, printed};
 
 pub(crate) fn start_gateway(cluster: &Cluster, flags: &str) -> (Process, SocketAddr) {
     let (address, map) = (free_address(), &cluster.map);
@@ -70,12 +70,29 @@ fn a_gateway_takes_no_page_unless_it_is_told_to() {
 }
 
 #[test]
+fn a_gateway_is_not_ready_without_the_store_unless_it_has_services_to_forward() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    let host = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let [reading, forwarding] = [(); 2].map(|()| free_address());
+    let service = format!("--service a={}", host.local_addr().unwrap());
+    let _gateways = [format!("--http {reading}"), format!("--http {forwarding} {service}")]
+        .map(|flags| start_gateway(&cluster, &flags));
+    let is_ready = |address| http(address, "/ready").starts_with("HTTP/1.0 200");
+    wait_until("both are ready", || is_ready(reading) && is_ready(forwarding));
+    kill(cluster.nodes.servers[0].pid);
+    wait_until("it says why", || http(reading, "/ready").contains("no shard answers"));
+    assert!(!is_ready(reading) && is_ready(forwarding));
+}
+
+#[test]
 fn a_page_tells_hits_misses_and_failures_apart_and_reads_only_the_listed_caches() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "2"]);
     printed(cluster.run("cache add private --shards 1"));
     cluster.connect(0).expect("set a 7 0 2\r\nhi\r\nset e 0 0 0\r\n\r\n", "STORED\r\nSTORED\r\n");
-    let ((_gateway, address), runtime) = (start_gateway(&cluster, ""), Runtime::new().unwrap());
+    let (metrics, runtime) = (free_address(), Runtime::new().unwrap());
+    let (_gateway, address) = start_gateway(&cluster, &format!("--http {metrics}"));
     wait_until("it listens", || std::net::TcpStream::connect(address).is_ok());
     let read = |keys: &[(&str, &str)], linearizable, timeout_us| {
         let read = |&(cache, key): &(&str, &str)| Read {
@@ -108,4 +125,12 @@ fn a_page_tells_hits_misses_and_failures_apart_and_reads_only_the_listed_caches(
             assert_eq!(code(&outcome), expected, "{outcome:?}");
         }
     }
+    let page = http(metrics, "/metrics");
+    let sum = |words: &str| -> u32 {
+        let lines =
+            page.lines().filter(|it| it.starts_with("oncue_gateway_") && it.contains(words));
+        lines.map(|it| it.rsplit(' ').next().unwrap().parse::<u32>().unwrap()).sum()
+    };
+    let words = ["\"hit\"", "\"miss\"", "\"whole\"", "\"holed\"", "page_holes"];
+    assert_eq!(words.map(sum), [4, 2, 2, 2, 6], "{page}");
 }

@@ -11,7 +11,7 @@ use oncue_testing::{Need, PYTHON, free_address, require, wait_until};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 
 use crate::hostile::Gateway;
-use crate::support::{Memcached, ONCUE, http, is_frozen, printed, signal};
+use crate::support::{Memcached, ONCUE, http, is_frozen, oncue, printed, signal};
 
 /// One of a gateway's own series.
 pub(crate) fn metric(endpoints: SocketAddr, name: &str) -> u64 {
@@ -52,6 +52,16 @@ fn a_gateway_counts_what_it_does_and_answers_each_form_of_stats() {
         assert!(last == "END" && figures.iter().all(|it| it.starts_with("STAT ")), "{lines:?}");
         assert_eq!(lines.contains(&"STAT flush_enabled no".into()), topic == "settings");
     }
+}
+
+#[test]
+fn top_shows_a_gateway_under_the_whole_address_that_it_was_given() {
+    let address = free_address();
+    let endpoints = address.to_string();
+    let _gateway = Gateway::start(&["--http", &endpoints]);
+    wait_until("it listens", || std::net::TcpStream::connect(address).is_ok());
+    let text = printed(oncue(&["top", "--interval-ms=10", &endpoints]));
+    assert!(text.split_whitespace().any(|word| word == endpoints), "{text}");
 }
 
 #[test]

@@ -156,6 +156,45 @@ fn a_server_at_its_memory_limit_takes_its_own_backup() {
 }
 
 #[test]
+fn a_server_at_its_memory_limit_takes_its_own_backup_with_a_volatile_cache_in_it() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    printed(run(&cluster, "cache add pages --volatile --shards 1"));
+    kill(cluster.nodes.servers[0].pid);
+    let limit = "--memory-limit-mib=16".to_string();
+    let _server = respawn(&[&cluster.nodes.servers[0].command[..], &[limit]].concat());
+    let (mut client, value) = (cluster.connect(0), "v".repeat(1_000_000));
+    for key in 0..17 {
+        let set = format!("set k{key} 0 0 1000000\r\n{value}\r\n");
+        wait_until("it is saved", || client.first_line(&set) == "STORED\r\n");
+    }
+    let file = folder.path().join("backup").display().to_string();
+    printed(run(&cluster, &format!("backup {file} --cache default,pages")));
+    printed(run(&cluster, &format!("restore {file} --replace")));
+    assert_eq!(printed(run(&cluster, "get k16")).trim(), value);
+}
+
+#[test]
+fn set_and_the_status_name_the_memory_limit_once_for_all_shards() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "2"]);
+    kill(cluster.nodes.servers[0].pid);
+    let limit = "--memory-limit-mib=4".to_string();
+    let _server = respawn(&[&cluster.nodes.servers[0].command[..], &[limit]].concat());
+    let (mut client, value) = (cluster.connect(0), "v".repeat(1_000_000));
+    for key in 0..5 {
+        let set = format!("set k{key} 0 0 1000000\r\n{value}\r\n");
+        wait_until("it is saved", || client.first_line(&set) == "STORED\r\n");
+    }
+    let line = "each of default/0 and default/1 is hindered on s0: a server of the shard is at its \
+        memory limit";
+    wait_until(line, || {
+        String::from_utf8_lossy(&run(&cluster, "cluster status").stdout).contains(line)
+    });
+    expect_refusal(run(&cluster, "set more value --timeout-ms 5000"), "its memory limit");
+}
+
+#[test]
 fn a_mistyped_name_is_not_replaced_though_a_finished_replacement_may_be_repeated() {
     let flags = ["--servers", "4", "--shards", "1", "--etcd"];
     for flags in [&flags[..4]].into_iter().chain(require(Need::Etcd).then_some(&flags[..])) {

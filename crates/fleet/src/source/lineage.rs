@@ -104,6 +104,16 @@ pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result
     )))
 }
 
+/// The map of a home that was `closed`, with the quotas that it has `later` had in another. A quota
+/// has no version of its own, so only that other home can tell a new one from a stale one.
+pub(super) fn with_later_quotas(closed: &ShardMap, later: &ShardMap) -> ShardMap {
+    let mut map = closed.clone();
+    for cache in map.caches.iter_mut().filter(|_| later.version > closed.version) {
+        cache.quota_mib = later.cache(&cache.name).map_or(cache.quota_mib, |it| it.quota_mib);
+    }
+    map
+}
+
 /// Whether `own` is `stored`, with addresses that a server looked up and saved while etcd was away.
 pub(super) fn differs_only_by_look_ups(own: &ShardMap, stored: &ShardMap) -> bool {
     let mut pairs = own.servers.iter().zip(&stored.servers);

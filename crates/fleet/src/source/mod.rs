@@ -327,7 +327,7 @@ impl MapSource {
     /// take the place of what etcd has.
     fn edit_in_etcd(
         &self,
-        check_copy: fn(&ShardMap, Option<&ShardMap>) -> Result<(), Error>,
+        check_copy: impl Fn(&ShardMap, Option<&ShardMap>) -> Result<(), Error>,
         mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
         mut swap: impl FnMut(&Etcd, &Stored, &Arc<ShardMap>) -> Result<bool, Error>,
     ) -> Result<Arc<ShardMap>, Error> {

@@ -9,7 +9,9 @@ use super::MapSource;
 use super::etcd::{Etcd, Stored};
 use super::file::MapFile;
 use super::home::{HOMES_MAX, home_of};
-use super::lineage::{check_current, check_follows, check_unedited, check_whole};
+use super::lineage::{
+    check_current, check_follows, check_unedited, check_whole, with_later_quotas,
+};
 use crate::steward::Survey;
 use crate::{Error, invalid};
 
@@ -67,14 +69,14 @@ impl MapSource {
         // Now, so that the operator's word comes after it. Whoever takes a warrant looks again.
         drop(source.notice_restore(&new));
         // Nothing is closed for the sake of an etcd that takes no writes, or not this map.
-        let rehearse = |old: &Self| {
+        let rehearse = |old: &Self, left: Option<&ShardMap>| {
             new.check_takes_writes()?;
             let map = ShardMap { etcd: Some(new.entry().clone()), ..given.clone() };
             let trial = Self::of(map, MapFile::new(path))?;
             trial.ask(&trial.etcd().expect("it was given an etcd"))?;
             trial.learn_copy(ShardMap::clone(&old.latest()))?;
             let accept = |_: &_, _: &_, map: &Arc<ShardMap>| Ok(map.check().map(|()| true)?);
-            trial.edit_in_etcd(check_follows, check, accept).map(drop)
+            trial.edit_in_etcd(check_arrival(&found, left), check, accept).map(drop)
         };
         let closed = match is_moving {
             true => source.close_last_home(own, &new, &found, rehearse)?,
@@ -92,8 +94,10 @@ impl MapSource {
             }
         });
         let replaces = closed.as_ref().and_then(|it| it.replaces.as_deref()).unwrap_or(found.tag());
+        let left = closed.as_ref().map(|it| it.old.latest());
+        let check_copy = check_arrival(&found, left.as_deref());
         let stored = carried.and_then(|()| {
-            source.edit_in_etcd(check_follows, check, |etcd, before, map| match is_moving {
+            source.edit_in_etcd(check_copy, check, |etcd, before, map| match is_moving {
                 true if leads_past(before, &home) && before.tag() != replaces => {
                     Err(invalid(IS_OVERTAKEN.into()))
                 }
@@ -115,7 +119,7 @@ impl MapSource {
         mut own: ShardMap,
         new: &Etcd,
         found: &Stored,
-        rehearse: impl Fn(&Self) -> Result<(), Error>,
+        rehearse: impl Fn(&Self, Option<&ShardMap>) -> Result<(), Error>,
     ) -> Result<Option<Closed>, Error> {
         let (path, home) = (&self.0.file.path, home_of(new.way()));
         let former = Self::ask_last_home(&mut own, path, &home)?;
@@ -128,7 +132,7 @@ impl MapSource {
         match former {
             // If it is closed already, this very move was interrupted.
             Some((old, left)) if is_open(&left) || version(&left) > version(found) => {
-                rehearse(&old)?;
+                rehearse(&old, left.map().map(Arc::as_ref))?;
                 old.close(&own, &home, ask_new).map(Some)
             }
             _ if found.moved_to().is_some_and(is_elsewhere) && !is_its_turn => {
@@ -136,7 +140,7 @@ impl MapSource {
             }
             // A steward would refill an empty one.
             Some((_, left)) if left.map().is_none() => {
-                rehearse(self)?;
+                rehearse(self, None)?;
                 let map = ShardMap { etcd: own.etcd, ..ShardMap::clone(&self.latest()) };
                 Self::of(map.clone(), MapFile::new(path))?.close(&map, &home, ask_new).map(Some)
             }
@@ -224,6 +228,18 @@ impl MapSource {
             Err(Error::Etcd(text)) => Err(Error::Etcd(format!("{text}. {MAY_BE_CLOSED}"))),
             result => result.map(|_| Closed { old: self, replaces }),
         }
+    }
+}
+
+/// [`check_follows`], for a home that has shown `found`, and a map that was `left` in another.
+fn check_arrival(
+    found: &Stored,
+    left: Option<&ShardMap>,
+) -> impl Fn(&ShardMap, Option<&ShardMap>) -> Result<(), Error> {
+    let closed = found.moved_to().and(found.map()).map(Arc::as_ref);
+    move |own, stored| match closed.zip(left).filter(|_| stored == closed) {
+        Some((closed, left)) => check_follows(own, Some(&with_later_quotas(closed, left))),
+        None => check_follows(own, stored),
     }
 }
 

@@ -33,6 +33,7 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
     let mut deeds = Vec::new();
     // The map may have been given its copies by hand.
     map.record_cells();
+    keep_counting_the_gone(map);
     settle_moves(map, survey, ages, &mut deeds);
     notice_absence(map, survey, ages, &mut deeds);
     absentees::take_back_write_offs(map, survey, &mut deeds);
@@ -47,6 +48,16 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
         }
     }
     deeds
+}
+
+/// A server that was given up under the rules for three counts only by its replicas. If the cluster
+/// has gained its recorders' quorum since, the repair that takes those away must not end that.
+fn keep_counting_the_gone(map: &mut ShardMap) {
+    for index in 0..map.servers.len() {
+        if map.servers[index].state == ServerState::Gone && map.has_recorder_quorum() {
+            map.set_state(index, ServerState::Gone);
+        }
+    }
 }
 
 /// Only a leader's word counts, so a steward that is cut off changes nothing. A move is recorded

@@ -183,7 +183,7 @@ impl Header {
 }
 
 /// The state of one connection's input.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) enum Parser {
     #[default]
     Header,

@@ -24,7 +24,7 @@ pub(super) enum Line {
 }
 
 /// A command that waits for its value.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Storage {
     pub(super) verb: Verb,
     pub(super) key: Vec<u8>,
@@ -37,7 +37,7 @@ pub(super) struct Storage {
 }
 
 /// Each number is the version that the value must have.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Verb {
     Set,
     Add,

@@ -222,7 +222,7 @@ impl UnixTime {
 }
 
 /// The state of one connection's input. Its first byte says which protocol it speaks.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Parser {
     protocol: Protocol,
     has_begun: bool,
@@ -230,7 +230,7 @@ pub struct Parser {
     deletes_oversized: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Protocol {
     Text(text::Parser),
     Binary(binary::Parser),
@@ -280,6 +280,13 @@ impl Parser {
             request.command = Command::Rejected(Rejection::TooLarge);
         }
         Some(request)
+    }
+
+    /// How many whole requests it would take off `input`, up to `count_max`. It stays as it is.
+    pub(crate) fn count_ahead(&self, input: &mut BytesMut, count_max: usize) -> usize {
+        let mut parser = self.clone();
+        let requests = std::iter::from_fn(|| parser.next(input, Duration::ZERO));
+        requests.take(count_max).take_while(|it| it.command != Command::Quit).count()
     }
 
     /// Whether the last call of [`Self::next`] turned a Unix time into a duration. That is in the

@@ -8,7 +8,7 @@ use super::{
 };
 
 /// The state of one connection's input.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Parser {
     expecting: Expecting,
     /// How much of the buffer is known to have no line end, so that no byte is searched twice.
@@ -16,7 +16,7 @@ pub(super) struct Parser {
     get_line_bytes_max: usize,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 enum Expecting {
     #[default]
     Line,

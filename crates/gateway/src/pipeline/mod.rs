@@ -36,6 +36,11 @@ use crate::{Shared, clock};
 const SHORT_PIPELINE_REQUESTS_MAX: usize = 32;
 pub(crate) const SHORT_PIPELINE_BYTES_MAX: usize = 32 << 10;
 
+/// How far a read may reach past the value that is being received. What it brings is not known
+/// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
+/// wait for a read of the same key, and so for a flush of their own.
+pub(crate) const READ_AHEAD_BYTES: usize = 128;
+
 /// Of a small request, and of its values.
 const SMALL_BYTES_MAX: usize = 2 << 10;
 
@@ -76,6 +81,12 @@ pub(crate) struct Pipeline<'a, Session> {
     is_large: bool,
     /// The size that it is known to have, with what is in the socket.
     known_bytes: usize,
+    /// How many requests it is known to have, with those that were seen in the socket.
+    known_requests: usize,
+    /// Those end within so many of its bytes.
+    seen_bytes: usize,
+    /// Of the requests that were last seen there.
+    request_bytes_mean: Option<usize>,
     /// When a bulk load stopped to wait out a stall. The second is whether it still does.
     stall: Option<(Time, bool)>,
     /// Whether its latest request to the store was a write, and if so whether with `noreply`.
@@ -117,6 +128,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             bytes_read,
             is_large: false,
             known_bytes: 0,
+            known_requests: 0,
+            seen_bytes: 0,
+            request_bytes_mean: None,
             stall: None,
             last_write: None,
             has_waited,

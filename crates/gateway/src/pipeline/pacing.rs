@@ -12,11 +12,12 @@ use oncue::Time;
 use oncue_cache::VALUE_BYTES_MAX;
 use tokio::time::sleep;
 
-use super::{Pipeline, SHORT_PIPELINE_BYTES_MAX, SHORT_PIPELINE_REQUESTS_MAX};
+use super::{Pipeline, READ_AHEAD_BYTES, SHORT_PIPELINE_BYTES_MAX, SHORT_PIPELINE_REQUESTS_MAX};
 use crate::background::STALL_TIME;
 use crate::clock;
 use crate::order::Order;
-use crate::parser::{Begun, Command};
+use crate::parser::{Begun, Command, Parser};
+use crate::socket::{Socket, Stream};
 use crate::store::Store;
 
 /// Beyond these, a longer one waits in the socket. Writes are fewer, since no more should be in
@@ -27,6 +28,12 @@ const WRITE_BYTES_MAX: usize = 1 << 20;
 
 /// The same for the values that reads are expected to bring: a few milliseconds of a 10 Gbit link.
 const READ_BYTES_MAX: usize = 4 << 20;
+
+/// The most reads that one piece of input holds.
+const READS_AT_ONCE_MAX: usize = READ_AHEAD_BYTES / "get k\r\n".len();
+
+/// More reads than a short pipeline has, even of the longest keys.
+const LOOK_AHEAD_BYTES: usize = 10 << 10;
 
 impl<Session: Store> Pipeline<'_, Session> {
     /// Whether it is left unread until the window has room.
@@ -67,6 +74,7 @@ impl<Session: Store> Pipeline<'_, Session> {
     /// Whether what is read next could still be part of a short pipeline.
     fn is_short(&self) -> bool {
         self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
+            && self.known_requests <= SHORT_PIPELINE_REQUESTS_MAX
             && self.bytes_read < SHORT_PIPELINE_BYTES_MAX
             && !self.is_large
     }
@@ -88,6 +96,39 @@ impl<Session: Store> Pipeline<'_, Session> {
         }
     }
 
+    /// How many reads are expected to bring as much as should be on its way at once.
+    fn reads_max(&self) -> usize {
+        READ_BYTES_MAX.div_ceil(self.value_bytes_mean.unwrap_or(VALUE_BYTES_MAX).max(1))
+    }
+
+    /// A short pipeline is read whatever its values weigh, so this finds out whether one that may
+    /// bring too much is short. Its bytes do not tell, so the requests in the socket are counted.
+    pub(crate) fn look_ahead(&mut self, parser: &Parser, socket: &mut Socket<impl Stream>) {
+        // The next input may add several, but one that is writing is spared the system calls.
+        let unseen = if self.last_write.is_none() { READS_AT_ONCE_MAX } else { 0 };
+        if self.queue.load.reads + unseen >= self.reads_max()
+            && self.is_short()
+            && self.bytes_read >= self.seen_bytes
+        {
+            let mut input = socket.look_ahead(LOOK_AHEAD_BYTES);
+            let bytes = input.len();
+            let count = parser.count_ahead(&mut input, SHORT_PIPELINE_REQUESTS_MAX + 1);
+            self.seen_bytes = self.bytes_read + bytes - socket.input.len();
+            self.known_requests = self.requests_read + count;
+            self.request_bytes_mean = (bytes - input.len()).checked_div(count);
+        }
+    }
+
+    /// How much to read at once, beyond a value that is being received.
+    pub(crate) fn read_ahead_bytes(&self) -> usize {
+        match self.request_bytes_mean {
+            Some(mean) if self.known_requests > SHORT_PIPELINE_REQUESTS_MAX => {
+                mean.saturating_mul(self.reads_max() + 1).clamp(1, READ_AHEAD_BYTES)
+            }
+            _ => READ_AHEAD_BYTES,
+        }
+    }
+
     /// Whether a little more input can be read, and be done in time.
     pub(crate) fn has_room(&self, now: Time) -> bool {
         if !self.waiting.has_room() {
@@ -96,14 +137,13 @@ impl<Session: Store> Pipeline<'_, Session> {
             return true;
         }
         let load = self.queue.load;
-        let value_bytes = self.value_bytes_mean.unwrap_or(VALUE_BYTES_MAX);
         let keeps_up = self.waiting.is_empty()
             && !self.order.has_waiting()
             && self.queue.oldest_start().is_some_and(|it| now - it < self.shared.timeout / 2)
             && load.steps.max(self.queue.requests()) < STEPS_MAX
             && load.writes < WRITES_MAX
             && load.write_bytes < WRITE_BYTES_MAX
-            && load.reads * value_bytes < READ_BYTES_MAX;
+            && load.reads < self.reads_max();
         (self.is_short() || keeps_up) && !self.account.must_save()
     }
 
@@ -182,6 +222,7 @@ impl<Session: Store> Pipeline<'_, Session> {
         if self.is_empty() {
             (self.requests_read, self.bytes_read) = (0, 0);
             (self.is_large, self.known_bytes, self.stall) = (false, 0, None);
+            (self.known_requests, self.seen_bytes, self.request_bytes_mean) = (0, 0, None);
             self.queue.shrink();
             if self.calls.background.is_empty() {
                 self.order = Order::default();

@@ -336,17 +336,29 @@ impl Store for Distant {
 
 /// The gateway's first read from the socket brings five of these requests.
 #[tokio::test]
-#[ignore = "known bug: a-long-pipeline-of-large-reads-fails"]
 async fn a_long_pipeline_starts_only_a_few_reads_of_unknown_size() {
+    assert_eq!(reads_started(100, 19).await, 5);
+}
+
+/// How many reads a new connection starts, of so many `gets`, while none is answered.
+async fn reads_started(gets: usize, key_bytes: usize) -> usize {
     let store = Distant::default();
     let limits = Limits { timeout: Duration::from_secs(60), ..Limits::default() };
     let shared = Shared::new(limits, store.clone());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let gets = String::from_iter((0..100).map(|key| format!("get {key:019}\r\n")));
+    let gets = String::from_iter((0..gets).map(|key| format!("get {key:0key_bytes$}\r\n")));
     client.write_all(gets.as_bytes()).await.unwrap();
     let stream = listener.accept().await.unwrap().0;
     let serving = serve_tcp(stream, store.clone(), &shared, Progress::default());
     assert!(tokio::time::timeout(500 * MS, serving).await.is_err());
-    assert_eq!(store.0.load(Relaxed), 5);
+    store.0.load(Relaxed)
+}
+
+#[tokio::test]
+async fn a_short_pipeline_starts_all_of_its_reads_and_a_long_one_few_whatever_its_keys() {
+    for (key_bytes, few) in [(2, 5), (250, 4)] {
+        assert_eq!(reads_started(32, key_bytes).await, 32);
+        assert_eq!(reads_started(33, key_bytes).await, few);
+    }
 }

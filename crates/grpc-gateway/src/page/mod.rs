@@ -8,6 +8,7 @@ mod outbox;
 mod outcome;
 mod request;
 mod round;
+mod tally;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub(crate) use self::outbox::Frames;
 use self::outbox::Outbox;
 use self::request::Asked;
 use self::round::Round;
+pub(crate) use self::tally::Tally;
 use crate::Shared;
 use crate::forward::{Client, Counted, no_room};
 use crate::memory::Charge;

@@ -131,7 +131,7 @@ impl<'a> Round<'a> {
 
     /// Outcomes are taken as they come, even while they are gathered, so that they are charged for.
     pub(super) async fn run(mut self, mut outbox: Outbox) {
-        let mut gathering = pin!(sleep(Duration::ZERO));
+        let (mut gathering, mut has_holes) = (pin!(sleep(Duration::ZERO)), false);
         while self.entries_left > 0 {
             let mut ended = tokio::select! {
                 biased;
@@ -144,7 +144,8 @@ impl<'a> Round<'a> {
             };
             let is_first = outbox.is_empty();
             while let Some((index, outcome)) = ended {
-                let code = outbox.add(index, outcome);
+                let (busy, code) = (outcome.busy(), outbox.add(index, outcome));
+                has_holes |= self.gateway.counts.pages.count_entry(index, code, busy);
                 let is_miss = matches!((index, code), (Index::Read(_), Code::NotFound));
                 self.gateway.counts.count_code(if is_miss { Code::Ok } else { code });
                 ended = self.next().now_or_never();
@@ -155,6 +156,7 @@ impl<'a> Round<'a> {
                 gathering.as_mut().reset(Instant::now() + self.gather_time);
             }
         }
+        self.gateway.counts.pages.count_page(has_holes);
         outbox.end(&Status::ok(""));
     }
 

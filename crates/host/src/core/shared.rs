@@ -21,8 +21,8 @@ use crate::service_stats::CoreWaits;
 use crate::sleep::Sources;
 use crate::stats::CoreFigures;
 use crate::{
-    Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, Reactor, ServiceStats, Slots,
-    Stats,
+    Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, Prefetch, Reactor, ServiceStats,
+    Slots, Stats,
 };
 
 pub(crate) struct Shared {
@@ -36,8 +36,9 @@ pub(crate) struct Shared {
     /// For each service, the handlers that have started and are waiting for something.
     pub(super) tasks: Box<[CachePadded<AtomicUsize>]>,
     pub(super) cancellations: Cancellations,
-    /// One for each method, numbered as the scheduler numbers them.
+    /// These two have one for each method, numbered as the scheduler numbers them.
     pub(super) handlers: Box<[Handler]>,
+    pub(super) prefetches: Box<[Option<Prefetch>]>,
     /// These three have one for each service.
     pub(super) guests: Box<[Option<Arc<dyn Guest>>]>,
     pub(super) fallbacks: Box<[Option<Handler>]>,
@@ -79,6 +80,7 @@ impl Shared {
             guests: services.iter().map(|hosted| hosted.guest.clone()).collect(),
             fallbacks: services.iter_mut().map(|hosted| hosted.fallback.take()).collect(),
             slots: services.iter().map(|hosted| hosted.slots.clone()).collect(),
+            prefetches: services.iter().flat_map(Hosted::prefetches).collect(),
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),
             review: Review::new(&scheduler),
@@ -232,6 +234,10 @@ impl Lanes for &Shared {
         action: impl FnOnce(&mut oncue_sched::Queue<Runnable>) -> Option<T>,
     ) -> Option<T> {
         self.queue(queue).with(action)
+    }
+
+    fn push(&mut self, now: Time, queue: usize, work: Work) -> Result<(), Work> {
+        self.queue(queue).push(now, work)
     }
 
     fn take_over(&mut self, lane: usize, now: Time, left_for: Duration) -> bool {

@@ -1,11 +1,13 @@
 //! A core's turn at the handlers: queue, pick, run, answer.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_proto::{Answer, Claim, Job, Ready, Status, Target, Time, Workers};
 use oncue_sched::tuning::TAKE_OVER_AFTER;
 use oncue_sched::{Course, RECEIVES_A_READ, Verdict};
+use smallvec::SmallVec;
 
 use super::guests::Pick;
 use super::meter::Spent;
@@ -32,6 +34,21 @@ impl Shared {
         match &self.guests[target.service] {
             Some(guest) => guest.start(core, order),
             None => (self.call_handler(target, order.request), None),
+        }
+    }
+
+    /// Shows a turn's requests to the first [`Prefetch`](crate::Prefetch) among them, if it has
+    /// several. The time counts toward the turn's first handler.
+    fn prefetch(&self, requests: &[Ready]) {
+        let mut all = requests.iter().filter(|it| !it.is_traced).filter_map(|it| {
+            Some((self.prefetches.get(it.target.method)?.as_ref()?, &*it.payload))
+        });
+        let Some((prefetch, first)) = all.next() else { return };
+        let others = all.filter(|it| Arc::ptr_eq(it.0, prefetch)).map(|it| it.1);
+        let payloads: SmallVec<[_; 32]> = [first].into_iter().chain(others).collect();
+        if payloads.len() > 1 {
+            // Its handlers will report whatever is wrong.
+            let _ = catch_unwind(AssertUnwindSafe(|| prefetch(&payloads)));
         }
     }
 
@@ -86,6 +103,7 @@ impl Core<'_> {
         self.planner.begin_turn(started_at, work.claim(), scheduler, presence);
         let (lane, claim) = match work {
             Work::Start { lane, job } => {
+                shared.prefetch(&job.requests);
                 job.requests.into_iter().for_each(|request| _ = self.start(lane, request));
                 (lane, job.claim)
             }
@@ -122,6 +140,7 @@ impl Core<'_> {
             let now = if had_work { self.meter.now() } else { self.meter.lap(Spent::Network) };
             self.keep_home(now);
             self.planner.begin_brief_turn(now, &reads);
+            self.shared.prefetch(&reads);
             let started = reads.drain(..).map(|read| u64::from(self.start(lane, read))).sum();
             self.figures.brief_reads.add(started);
             (self.network.reads, had_work) = (reads, true);

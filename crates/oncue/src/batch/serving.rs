@@ -10,7 +10,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use futures_lite::FutureExt;
 use oncue_host::{Divided, Request, Started, panicked};
@@ -24,8 +23,9 @@ use crate::context::{Context, Entrance};
 use crate::spans::SliceSpans;
 use crate::{Buffer, MESSAGE_BYTES_MAX, Time};
 
-/// The last of a batch's time is left for its response: one part in this many, up to this long.
-const MARGIN: (u32, Duration) = (8, Duration::from_millis(2));
+/// One part in this many of a batch's time is left for its response, as a loaded server leaves for
+/// a single call's. A stall that outlasts it leaves every write of the batch in doubt.
+const MARGIN_PARTS: u32 = 8;
 
 type PlainHandler = dyn Fn(&Context, Vec<Buffer>) -> Vec<Answer> + Send + Sync;
 type Answering = Pin<Box<dyn Future<Output = Vec<Answer>> + Send>>;
@@ -99,7 +99,7 @@ impl Batch {
         let (calls, Request { arrived_at, deadline, .. }) = (entries.len(), &request);
         Self {
             slice_calls: calls.div_ceil(calls.div_ceil(method.size)),
-            ends_by: *deadline - ((*deadline - *arrived_at) / MARGIN.0).min(MARGIN.1),
+            ends_by: *deadline - (*deadline - *arrived_at) / MARGIN_PARTS,
             next: 0.into(),
             response_bytes: 0.into(),
             replies: Mutex::new(Vec::with_capacity(calls)),
@@ -143,7 +143,7 @@ impl Batch {
             let mut payload = Buffer::from(&self.request.payload[bytes.clone()]);
             match entrance.admit(self.request.caller, (&mut payload, *is_traced)) {
                 Ok(trace) => {
-                    let trace = admitted.spans.add(entrance.name, admitted.numbers.len(), trace);
+                    let trace = admitted.spans.add(entrance, admitted.numbers.len(), trace);
                     first.get_or_insert((number, trace));
                     admitted.numbers.push(number);
                     admitted.requests.push(payload);

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use oncue_host::{Access, Handler, Hosted, Need, Request as RawRequest, Started};
+use oncue_host::{Access, Handler, Hosted, Need, Prefetch, Request as RawRequest, Started};
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
@@ -35,6 +35,7 @@ pub struct Service {
     batched: Vec<Batched>,
     fallback: Option<Unbound>,
     slots: Option<Slots>,
+    prefetch: Option<(&'static str, Prefetch)>,
     streams: Offered,
     /// By the method's name, where that is not what its kind needs.
     required: HashMap<&'static str, Access>,
@@ -55,6 +56,7 @@ impl Service {
             batched: Vec::new(),
             fallback: None,
             slots: None,
+            prefetch: None,
             streams: Offered::default(),
             required: HashMap::new(),
             checks_own_access: false,
@@ -103,6 +105,14 @@ impl Service {
     ) -> Self {
         self.least_checked.extend(methods.iter().map(|method| (method.name, access)));
         self
+    }
+
+    /// Shows `prefetch` the requests of `method` that a core is about to run one after another,
+    /// with those of any other service that has the same one. It may only warm the core's cache:
+    /// their callers' access has yet to be checked, and they may be malformed.
+    #[doc(hidden)]
+    pub fn prefetching(self, method: RawMethod, prefetch: Prefetch) -> Self {
+        Self { prefetch: Some((method.name, prefetch)), ..self }
     }
 
     /// Lets only the workloads that have `access` call `method`. Otherwise a read needs
@@ -266,7 +276,7 @@ impl Service {
             Box::new(move |mut request: RawRequest| {
                 let mut payload = std::mem::take(&mut request.payload);
                 match entrance.admit(request.caller, (&mut payload, request.is_traced)) {
-                    Ok(trace) => crate::spans::handle(entrance.name, trace, |trace| {
+                    Ok(trace) => crate::spans::handle(&entrance, trace, |trace| {
                         handler(entrance.context(&request, trace), payload)
                     }),
                     Err(answer) => Started::Done(answer),
@@ -288,7 +298,8 @@ impl Service {
             let entrance = entrance(&batched.method);
             handlers.push(batched.bind(entrance, cores));
         }
-        Ok(Hosted { spec, handlers, needs, guest: None, fallback, slots: self.slots })
+        let Self { slots, prefetch, .. } = self;
+        Ok(Hosted { spec, handlers, needs, guest: None, fallback, slots, prefetch })
     }
 }
 

@@ -17,11 +17,16 @@ use crate::client::Alarm;
 use crate::stream::{BUDGET, Callee, End, Flow, Parcel, Pipe, Question, Token};
 use crate::{Access, Buffer, Context, ErrorKind, Failure, Loss, Outcome, Sink, StreamError, Time};
 
+/// How many streams beyond its limit a service keeps for callers that have been sent their ends.
+const ENDING_MAX: usize = 1024;
+
 /// One service's streams.
 #[derive(Default)]
 pub(super) struct Table {
     by_token: HashMap<Token, Arc<Served>>,
-    /// How many places each process has. A place lasts until its handler has returned.
+    /// How many places are taken, and by which processes. A place lasts until its handler has
+    /// returned, and its stream has stopped or has sent its end.
+    taken: usize,
     by_peer: HashMap<u64, usize>,
     pub(super) stats: StreamStats,
     pub(super) is_closed: bool,
@@ -42,7 +47,8 @@ pub(super) struct Served {
     alarm: Alarm,
     table: Arc<Mutex<Table>>,
     token: Token,
-    peer: u64,
+    /// The process whose place it has.
+    place: Mutex<Option<u64>>,
     /// The workload that opened it, and what that must go on having.
     opener: Option<&'static str>,
     need: Option<Access>,
@@ -68,11 +74,15 @@ impl Served {
         let own = places.by_peer.get(&peer).copied().unwrap_or(0);
         if places.is_closed {
             return Err(Failure::Busy);
-        } else if places.stats.open as usize >= streams_max || 2 * own >= streams_max {
+        } else if places.taken >= streams_max
+            || 2 * own >= streams_max
+            || places.stats.open as usize >= streams_max.saturating_add(ENDING_MAX)
+        {
             places.stats.refused += 1;
             return Ok(None);
         }
         places.by_peer.insert(peer, own + 1);
+        places.taken += 1;
         places.stats.open += 1;
         drop(places);
         let callee = Callee::new(crate::now(), context.deadline(), Flow::new(&BUDGET));
@@ -81,7 +91,7 @@ impl Served {
             alarm: Alarm::new(&context.client()),
             table: Arc::clone(table),
             token: Token::random(),
-            peer,
+            place: Mutex::new(Some(peer)),
             opener: context.caller(),
             need,
             cancellation,
@@ -121,7 +131,21 @@ impl Served {
                 answer.map_or(Poll::Pending, Poll::Ready)
             })
         });
-        Ok(answer.await)
+        let answer = answer.await;
+        // Its caller may open the next at once, and that can overtake the call that closes this.
+        if answer.has_end() {
+            self.free_place();
+        }
+        Ok(answer)
+    }
+
+    fn free_place(&self) {
+        let Some(peer) = self.place.lock().take() else { return };
+        let mut table = self.table.lock();
+        table.taken -= 1;
+        if let Some(own) = table.by_peer.remove(&peer).filter(|&own| own > 1) {
+            table.by_peer.insert(peer, own - 1);
+        }
     }
 
     pub(super) fn stop(self: &Arc<Self>, why: StreamError) {
@@ -160,11 +184,8 @@ impl Served {
 
 impl Drop for Served {
     fn drop(&mut self) {
-        let mut table = self.table.lock();
-        table.stats.open -= 1;
-        if let Some(own) = table.by_peer.remove(&self.peer).filter(|&own| own > 1) {
-            table.by_peer.insert(self.peer, own - 1);
-        }
+        self.free_place();
+        self.table.lock().stats.open -= 1;
     }
 }
 

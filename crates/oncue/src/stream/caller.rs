@@ -2,6 +2,8 @@
 //!
 //! One pull is always open. It brings the callee's bytes and credit, and shows each side that the
 //! other is alive. A call that fails is made again, until the callee has long been silent.
+//!
+//! If the handler declines, the stream is left with no host, and can start again at another.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,11 +39,19 @@ pub(crate) enum Purpose {
 
 /// A call to make.
 pub(crate) struct Errand {
+    pub(crate) token: Token,
     pub(crate) purpose: Purpose,
     pub(crate) parcel: Parcel,
     pub(crate) timeout: Duration,
     /// Calls have failed, so no overload may shed this one.
     pub(crate) is_urgent: bool,
+}
+
+impl Errand {
+    fn close(token: Token, why: StreamError) -> Self {
+        let parcel = Parcel { token: Some(token), ..Parcel::reset(why) };
+        Self { token, purpose: Purpose::Close, parcel, timeout: SLACK_MAX, is_urgent: true }
+    }
 }
 
 /// Why a call has no parcel.
@@ -57,6 +67,10 @@ pub(crate) struct Caller {
     pub(crate) flow: Flow,
     /// From when the stream has a host, until that has been told to forget it.
     token: Option<Token>,
+    /// That of a host whose handler has declined, until it has been told the same.
+    declined: Option<Token>,
+    /// From then on a decline is the stream's end.
+    moves_until: Time,
     deadline: Time,
     pulls: BTreeSet<u64>,
     offered: u64,
@@ -74,11 +88,14 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    pub(crate) fn new(deadline: Time, flow: Flow) -> Self {
+    pub(crate) fn new(deadline: Time, mut flow: Flow) -> Self {
+        flow.outbox.allow_rewinding();
         Self {
             credit_told: flow.inbox.receipt().credit,
             flow,
             token: None,
+            declined: None,
+            moves_until: Time::NEVER,
             deadline,
             pulls: BTreeSet::new(),
             offered: 0,
@@ -93,18 +110,29 @@ impl Caller {
     }
 
     /// Says that a host has given the stream a place.
-    pub(crate) fn on_opened(&mut self, now: Time, token: Token) {
+    pub(crate) fn on_opened(&mut self, now: Time, token: Token, moves_until: Time) {
         (self.token, self.heard_at, self.fed_at) = (Some(token), now, now);
+        self.moves_until = moves_until;
+    }
+
+    pub(crate) fn has_host(&self) -> bool {
+        self.token.is_some()
+    }
+
+    /// Whether a decline would leave it to find another host. Once it is false, it stays so.
+    pub(crate) fn may_move(&self) -> bool {
+        self.flow.outbox.can_rewind()
     }
 
     /// Ask until there is none, whenever anything has changed. Each must be [ended](Self::on_end).
     pub(crate) fn poll_errand(&mut self, now: Time) -> Option<Errand> {
-        let token = Some(self.token?);
+        if let Some(token) = self.declined.take() {
+            return Some(Errand::close(token, StreamError::Ended));
+        }
+        let token = self.token?;
         if let Some(why) = self.flow.stopped() {
             self.token = None;
-            let (parcel, purpose) =
-                (Parcel { token, ..Parcel::reset(why.clone()) }, Purpose::Close);
-            return Some(Errand { purpose, parcel, timeout: SLACK_MAX, is_urgent: true });
+            return Some(Errand::close(token, why.clone()));
         }
         if self.paused_until.is_some_and(|it| now < it) {
             return None;
@@ -126,8 +154,8 @@ impl Caller {
         } else {
             return None;
         };
-        (parcel.token, parcel.receipt, self.credit_told) = (token, receipt, receipt.credit);
-        Some(Errand { purpose, parcel, timeout, is_urgent: self.paused_until.is_some() })
+        (parcel.token, parcel.receipt, self.credit_told) = (Some(token), receipt, receipt.credit);
+        Some(Errand { token, purpose, parcel, timeout, is_urgent: self.paused_until.is_some() })
     }
 
     fn next_push(&mut self) -> Option<u64> {
@@ -157,7 +185,16 @@ impl Caller {
         }
     }
 
-    pub(crate) fn on_end(&mut self, now: Time, purpose: Purpose, end: Result<Parcel, Miss>) {
+    pub(crate) fn on_end(
+        &mut self,
+        now: Time,
+        (token, purpose): (Token, Purpose),
+        end: Result<Parcel, Miss>,
+    ) {
+        // A former host's receipts say nothing of what the present one has.
+        if self.token != Some(token) {
+            return;
+        }
         match purpose {
             Purpose::Pull(number) => _ = self.pulls.remove(&number),
             Purpose::Push(_) => self.pushes -= 1,
@@ -182,6 +219,11 @@ impl Caller {
 
     fn on_answer(&mut self, now: Time, parcel: Parcel) {
         (self.heard_at, self.paused_until) = (now, None);
+        if parcel.declines() && self.may_move() && now < self.moves_until {
+            return self.leave_host();
+        } else if parcel.segment.is_some() || now >= self.moves_until {
+            self.flow.outbox.forbid_rewinding();
+        }
         self.slack = SLACK_MIN.max(self.slack - self.slack / 16);
         self.offered = self.offered.max(parcel.offered);
         if parcel.segment.is_some() {
@@ -194,6 +236,13 @@ impl Caller {
         if self.flow.inbox.is_whole() {
             self.flow.stop(StreamError::Ended);
         }
+    }
+
+    /// Nothing has come from that host, so only what went to it has to be undone.
+    fn leave_host(&mut self) {
+        self.flow.outbox.rewind();
+        self.failed_pushes = (0..self.flow.outbox.next_number()).collect();
+        (self.declined, self.pulls, self.pushes) = (self.token.take(), BTreeSet::new(), 0);
     }
 
     /// When it must next be [told the time](Self::on_time).

@@ -27,6 +27,13 @@ const COPIED_BYTES_MAX: usize = 4 << 10;
 /// What all the streams of this process may hold beyond their least.
 pub(crate) static BUDGET: Budget = Budget::new(256 << 20);
 
+/// Puts `bytes` in place of the 256 MiB that all of this process's streams may buffer beyond their
+/// least. Call it before any is opened.
+#[doc(hidden)]
+pub fn set_stream_budget(bytes: usize) {
+    BUDGET.0.store(bytes, Relaxed);
+}
+
 /// Bytes that buffers may grow by. A stream that gets none is only slower.
 pub(crate) struct Budget(AtomicUsize);
 
@@ -77,6 +84,8 @@ pub(super) struct Outbox {
     kept: VecDeque<Segment>,
     kept_bytes: usize,
     delivered: u64,
+    /// All those that have a receipt, for as long as it can be [rewound](Self::rewind).
+    spares: Option<Vec<Segment>>,
     spent: u64,
     credit: u64,
     room: Room,
@@ -93,6 +102,7 @@ impl Outbox {
             kept: VecDeque::new(),
             kept_bytes: 0,
             delivered: 0,
+            spares: None,
             spent: 0,
             credit: ROOM_MIN as u64,
             room: Room { bytes: ROOM_MIN, budget },
@@ -182,6 +192,8 @@ impl Outbox {
         }
         (self.uncut_bytes, self.kept_bytes) = (self.uncut_bytes - bytes, self.kept_bytes + bytes);
         self.spent += cost(bytes);
+        // Another reader would have given no credit for more.
+        self.spares.take_if(|_| self.spent > ROOM_MIN as u64);
         self.kept.push_back(Segment { number: self.next_number(), data, end });
         self.kept.back()
     }
@@ -198,11 +210,37 @@ impl Outbox {
         }
         self.credit = self.credit.max(receipt.credit);
         while self.delivered < receipt.segments {
-            self.kept_bytes -= self.kept.pop_front().expect("it was cut").len();
-            self.delivered += 1;
+            let segment = self.kept.pop_front().expect("it was cut");
+            (self.kept_bytes, self.delivered) =
+                (self.kept_bytes - segment.len(), self.delivered + 1);
+            if let Some(spares) = &mut self.spares {
+                spares.push(segment);
+            }
         }
         self.room.resize(self.room.bytes.min(self.held_bytes()));
         Ok(())
+    }
+
+    /// Call it before anything is written.
+    pub(super) fn allow_rewinding(&mut self) {
+        self.spares = Some(Vec::new());
+    }
+
+    pub(super) fn forbid_rewinding(&mut self) {
+        self.spares = None;
+    }
+
+    pub(super) fn can_rewind(&self) -> bool {
+        self.spares.is_some()
+    }
+
+    /// Takes back every receipt and all credit, so that a new reader can have the same segments.
+    pub(super) fn rewind(&mut self) {
+        for segment in self.spares.replace(Vec::new()).expect("it can be").into_iter().rev() {
+            self.kept_bytes += segment.len();
+            self.kept.push_front(segment);
+        }
+        (self.delivered, self.credit) = (0, ROOM_MIN as u64);
     }
 
     fn clear(&mut self) {

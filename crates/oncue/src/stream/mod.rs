@@ -29,8 +29,8 @@ pub(crate) use self::caller::{Caller, Errand, Miss, Purpose};
 pub(crate) use self::ends::Pipe;
 pub use self::ends::{ByteReceiver, ByteSender, Receiver, Sender, StreamMethod};
 pub use self::error::{Loss, StreamError};
-pub use self::flow::Chunk;
 pub(crate) use self::flow::{BUDGET, Flow};
+pub use self::flow::{Chunk, set_stream_budget};
 pub(crate) use self::wire::{End, Open, Opened, Parcel, Token};
 
 /// Either side gives a stream up when it has not heard of it for this long. It is several times the

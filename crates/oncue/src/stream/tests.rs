@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use super::flow::{Budget, ROOM_MAX, ROOM_MIN, SEGMENT_BYTES_MAX};
 use super::wire::Segment;
 use super::*;
-use crate::{Buffer, Time};
+use crate::{Buffer, Failure, Refusal, Time};
 
 const WRITE_BYTES_MAX: usize = 300_000;
 
@@ -88,7 +88,12 @@ struct World {
     /// The caller's, and the handler.
     programs: [Program; 2],
     events: BTreeMap<(Time, u64), Event>,
-    open: BTreeMap<u64, Purpose>,
+    open: BTreeMap<u64, (Token, Purpose)>,
+    /// That of the present host, and the hosts whose handlers have declined.
+    token: Token,
+    former: Vec<(Token, Callee)>,
+    /// So many more handlers decline, each once it has read all that its caller has to say.
+    declines: usize,
     waiting: Vec<(u64, Question)>,
     calls: u64,
 }
@@ -97,7 +102,7 @@ impl World {
     fn new(seed: u64, loss: f64, [up, down]: [usize; 2], budget_bytes: usize) -> Self {
         let (now, budget) = (Time::ZERO, &*Box::leak(Box::new(Budget::new(budget_bytes))));
         let mut caller = Caller::new(Time::NEVER, Flow::new(budget));
-        caller.on_opened(now, Token::default());
+        caller.on_opened(now, Token::default(), now + PATIENCE);
         Self {
             now,
             random: SmallRng::seed_from_u64(seed),
@@ -108,6 +113,9 @@ impl World {
             programs: [up, down].map(|to_write| Program { to_write, ..Program::default() }),
             events: BTreeMap::new(),
             open: BTreeMap::new(),
+            token: Token::default(),
+            former: Vec::new(),
+            declines: 0,
             waiting: Vec::new(),
             calls: 0,
         }
@@ -131,11 +139,19 @@ impl World {
     fn deliver(&mut self, event: Event) {
         let (call, end) = match event {
             Event::Request(call, bytes) => {
+                let parcel = Parcel::decode(bytes).unwrap();
+                if let Some((_, callee)) =
+                    self.former.iter_mut().find(|it| Some(it.0) == parcel.token)
+                {
+                    let question = callee.take(self.now, parcel);
+                    let answer = callee.answer(Time::NEVER, question).unwrap().encode();
+                    return self.send(|| Event::Response(call, answer.clone()));
+                }
                 let Some(callee) = &mut self.callee else {
                     let reset = Parcel::reset(StreamError::Lost(Loss::Forgotten)).encode();
                     return self.send(|| Event::Response(call, reset.clone()));
                 };
-                let question = callee.take(self.now, Parcel::decode(bytes).unwrap());
+                let question = callee.take(self.now, parcel);
                 return self.waiting.push((call, question));
             }
             Event::Response(call, bytes) => (call, Ok(Parcel::decode(bytes).unwrap())),
@@ -157,7 +173,9 @@ impl World {
         if let Some(callee) = &mut self.callee {
             callee.on_time(now);
             handler.act(now, &mut callee.flow, &mut self.random);
-            if handler.written == handler.to_write && handler.outcome.is_some() {
+            if self.declines > 0 && handler.outcome.is_some() {
+                callee.flow.close(End::of(Err(Failure::Busy)));
+            } else if handler.written == handler.to_write && handler.outcome.is_some() {
                 callee.flow.close(End::default());
             }
             self.waiting.retain(|&(call, question)| {
@@ -172,13 +190,29 @@ impl World {
         for (call, bytes) in answers {
             self.send(|| Event::Response(call, bytes.clone()));
         }
-        while let Some(Errand { purpose, parcel, timeout, .. }) = self.caller.poll_errand(now) {
+        while let Some(Errand { token, purpose, parcel, timeout, .. }) =
+            self.caller.poll_errand(now)
+        {
             self.calls += 1;
             let (call, bytes) = (self.calls, parcel.encode());
-            self.open.insert(call, purpose);
+            self.open.insert(call, (token, purpose));
             self.schedule(timeout, Event::Failure(call));
             self.send(|| Event::Request(call, bytes.clone()));
         }
+        if !self.caller.has_host() && self.caller.may_move() {
+            self.change_host();
+            self.act();
+        }
+    }
+
+    fn change_host(&mut self) {
+        let callee = Callee::new(self.now, Time::NEVER, Flow::new(self.budget));
+        let token = std::mem::replace(&mut self.token, Token::random());
+        self.former.push((token, self.callee.replace(callee).unwrap()));
+        self.caller.on_opened(self.now, self.token, Time::ZERO + PATIENCE);
+        self.declines -= 1;
+        let to_write = if self.declines == 0 { 100_000 } else { 0 };
+        (self.programs[1], self.waiting) = (Program { to_write, ..Program::default() }, Vec::new());
     }
 
     /// Or until nothing is left to happen.
@@ -265,6 +299,28 @@ fn readers_that_wait_for_an_hour_hold_their_writers_back_at_one_call_a_second() 
 }
 
 #[test]
+fn after_declines_the_next_handler_gets_every_byte_whatever_former_hosts_still_answer() {
+    for seed in 0..300 {
+        let mut world =
+            World::new(seed, 0.05, [[0, 1, 300, 20_000][seed as usize % 4], 0], 1 << 21);
+        world.declines = 2;
+        world.run_for(HOUR);
+        assert_eq!(world.former.len(), 2, "seed {seed}");
+        world.assert_all_came();
+    }
+}
+
+#[test]
+fn a_decline_is_the_end_once_much_has_been_sent_or_much_time_has_passed() {
+    for (bytes, reads_from) in [(ROOM_MIN, Time::ZERO), (1, Time::ZERO + PATIENCE)] {
+        let mut world = World::new(0, 0.0, [bytes, 0], 0);
+        (world.declines, world.programs[1].reads_from) = (1, reads_from);
+        world.run_for(HOUR);
+        assert_eq!(world.programs[0].outcome, Some(Err(StreamError::Busy(Refusal::Declined))));
+    }
+}
+
+#[test]
 fn a_cancelled_upload_never_looks_whole() {
     for seed in 0..50 {
         let mut world = World::new(seed, 0.1, [usize::MAX, 0], 0);
@@ -306,7 +362,7 @@ fn no_bytes_make_either_side_panic() {
         let Some(parcel) = Parcel::decode(bytes) else { continue };
         let mut world = World::new(0, 0.0, [100; 2], 0);
         world.callee.as_mut().unwrap().take(Time::ZERO, parcel.clone());
-        world.caller.on_end(Time::ZERO, Purpose::Receipt, Ok(parcel));
+        world.caller.on_end(Time::ZERO, (Token::default(), Purpose::Receipt), Ok(parcel));
         world.programs.iter_mut().for_each(|it| it.reads_from = Time::NEVER);
         world.run_for(Duration::from_millis(2));
     }

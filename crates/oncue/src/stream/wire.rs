@@ -189,6 +189,17 @@ impl Parcel {
         Self { reset: Some(why), ..Self::default() }
     }
 
+    pub(crate) fn has_end(&self) -> bool {
+        self.segment.as_ref().is_some_and(|it| it.end.is_some())
+    }
+
+    /// Whether it says that the handler has sent nothing, and has changed nothing.
+    pub(super) fn declines(&self) -> bool {
+        let is_only = |it: &&Segment| it.number == 0 && it.len() == 0;
+        let end = self.segment.as_ref().filter(is_only).and_then(|it| it.end.as_ref());
+        end.is_some_and(|it| it.code == BUSY)
+    }
+
     pub(crate) fn encode(self) -> Buffer {
         let Self { token, receipt, segment, pull, offered, reset } = self;
         let (number, segment) = (segment.as_ref().map(|it| it.number), segment.unwrap_or_default());

@@ -201,6 +201,22 @@ fn calls_that_would_miss_the_deadline_are_refused_and_the_rest_are_answered() {
 }
 
 #[test]
+fn a_stall_in_the_last_tenth_of_its_time_leaves_no_write_of_a_batch_in_doubt() {
+    const TENTH: Duration = Duration::from_millis(100);
+    wait_until("none times out", || {
+        let service = Service::new("test").handle(FLIP, |context, number| {
+            let stalls = context.deadline() - oncue::now() < TENTH;
+            std::thread::sleep(if stalls { TENTH } else { TENTH / 3 });
+            Ok(!number)
+        });
+        let pair = Pair::with(Config { cores: Cores::Floating(1), ..config() }, [service]);
+        let client = pair.client.with_retries(false).with_timeout(10 * TENTH);
+        let outcomes = ask(&client, &pair.shard, 40);
+        outcomes[..10] == flipped(10) && !outcomes.contains(&Outcome::Timeout)
+    });
+}
+
+#[test]
 fn a_server_that_takes_no_batches_gets_single_calls_and_so_does_a_caller_that_sends_none() {
     let waiting = Service::new("test").handle_async(FLIP, async |_, number| Ok(!number));
     for service in [flip(PLAIN), waiting] {

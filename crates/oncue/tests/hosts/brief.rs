@@ -1,6 +1,8 @@
 //! Reads that run on the core that read them.
 
-use oncue::{ErrorKind, Outcome};
+use std::sync::{Arc, mpsc};
+
+use oncue::{ErrorKind, Outcome, Prefetch};
 
 use super::*;
 
@@ -53,4 +55,36 @@ async fn brief_reads_are_counted_and_charged_to_their_service() {
     train(&pair).await;
     let after = pair.server.stats().services.remove(0);
     assert!(after.answered >= before.answered + 20 && after.used_ns > before.used_ns);
+}
+
+#[tokio::test]
+async fn a_prefetch_is_shown_its_own_reads_of_two_services_together_and_its_panic_costs_none() {
+    const OTHER: RawMethod = Method::raw_read("other", "echo");
+    const APART: RawMethod = Method::raw_read("other", "apart");
+    let (sender, shown) = mpsc::channel();
+    let prefetch: Prefetch = Arc::new(move |requests| {
+        sender.send(String::from_utf8(requests.concat()).unwrap()).unwrap();
+        panic!("as the test wants");
+    });
+    let other = Service::new("other").handle(APART, |_, it| Ok(it)).handle(OTHER, |_, it| Ok(it));
+    let services = [echo().prefetching(ECHO, prefetch.clone()), other.prefetching(OTHER, prefetch)];
+    let pair = Pair::with(config(), services);
+    for _ in 0..10_000 {
+        let mut page = pair.client.page();
+        let calls = [(ECHO, b"e"), (APART, b"a"), (OTHER, b"o")].repeat(3).into_iter();
+        let calls = Vec::from_iter(
+            calls.map(|(method, it)| (page.call(&pair.shard, method, it[..].into()), it)),
+        );
+        page.all().await;
+        for (handle, request) in calls {
+            assert_eq!(page.take(handle).outcome.into_result(), Ok(request[..].into()));
+        }
+        for letters in shown.try_iter() {
+            assert!(letters.len() > 1 && !letters.contains('a'), "{letters}");
+            if letters.contains('e') && letters.contains('o') {
+                return;
+            }
+        }
+    }
+    panic!("no reads of both were run in one turn");
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -16,7 +17,7 @@ use oncue_testing::{is_in_own_process, wait_until};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::attached::Site;
-use crate::{ECHO, Pair, config, echo, pattern};
+use crate::{ECHO, PATIENCE, Pair, config, echo, pattern};
 
 const MIRROR: StreamMethod<Buffer, Buffer> = StreamMethod::raw_read("test", "mirror");
 const COUNT: StreamMethod<u64, u64> = StreamMethod::read("test", "count");
@@ -249,7 +250,7 @@ async fn each_side_gives_up_on_one_that_has_gone_and_an_idle_stream_lasts() {
     // Something keeps each port, so that no other test's host answers there.
     let [orphaned_at, restarted_at] = [&orphaned, &restarted].map(|it| it.server.address());
     drop((orphaned.server, deserted.caller, restarted.server));
-    let _silent = std::net::UdpSocket::bind(orphaned_at);
+    let _silent = UdpSocket::bind(orphaned_at);
     let again = Config { listen: restarted_at, ..config() };
     restarted.server = Host::bind(again).unwrap().service(mirror()).start().unwrap();
     for ((_, receiver), loss) in
@@ -274,11 +275,89 @@ async fn a_process_gets_half_of_the_places_and_is_then_told_so() {
     drop(mirrored(&pair).await);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_that_has_ended_has_left_its_place_to_the_next() {
+    let pair = Pair::new(mirror().streams_max(1));
+    for _ in 0..500 {
+        let (sender, mut receiver) = pair.client.open(&pair.shard, MIRROR);
+        sender.finish();
+        assert_eq!(receiver.recv().await, Ok(None));
+    }
+}
+
+/// Relays for `server`, but loses all that it sends for 100 ms from when it first gives a place.
+fn relay_but_for_the_first_answer(socket: UdpSocket, server: Host) {
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    std::thread::spawn(move || {
+        let (mut datagram, mut caller, mut opened_at) = (vec![0; 1 << 16], None, None);
+        while let Ok((length, from)) = socket.recv_from(&mut datagram) {
+            if stats(&server).open > 0 {
+                opened_at.get_or_insert_with(oncue::now);
+            }
+            if from != server.address() {
+                caller = Some(from);
+                socket.send_to(&datagram[..length], server.address()).unwrap();
+            } else if opened_at.is_none_or(|it| oncue::now() > it + Duration::from_millis(100)) {
+                socket.send_to(&datagram[..length], caller.unwrap()).unwrap();
+            }
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "known bug: a-lost-answer-keeps-a-streams-place"]
+async fn a_stream_whose_first_answer_is_lost_needs_only_one_place() {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let relay = socket.local_addr().unwrap();
+    let pair = Pair::with(Config { aliases: vec![relay], ..config() }, [mirror().streams_max(2)]);
+    relay_but_for_the_first_answer(socket, pair.server);
+    let (sender, mut receiver) = pair.client.open(&pair.client.shard(&[relay]).unwrap(), MIRROR);
+    sender.finish();
+    assert_eq!(receiver.recv().await, Ok(None));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_its_handler_declines_runs_once_at_another_replica() {
+    let declining = || {
+        Pair::new(echo().handle_stream(UPLOAD, async |_, mut requests, _| {
+            requests.recv().await?;
+            Err(Failure::Busy)
+        }))
+    };
+    let adding = Pair::new(echo().handle_stream(UPLOAD, async |_, mut requests, mut responses| {
+        let mut sum = 0;
+        while let Some(number) = requests.recv().await? {
+            sum += number;
+        }
+        Ok(responses.send(sum).await?)
+    }));
+    let (first, second, client) = (declining(), declining(), &adding.client);
+    let replicas = [&first, &second, &adding].map(|it| it.server.address());
+    let shard = client.shard(&replicas).unwrap();
+    for _ in 0..30 {
+        let (mut sender, mut receiver) = client.open(&shard, UPLOAD);
+        for number in 1..=10 {
+            sender.send(number).await.unwrap();
+        }
+        sender.finish();
+        assert_eq!([receiver.recv().await, receiver.recv().await], [Ok(Some(55)), Ok(None)]);
+    }
+    assert_eq!(stats(&adding.server).started, 30);
+
+    let shard = client.shard(&replicas[..2]).unwrap();
+    let mut receiver = client.open_with(&shard, UPLOAD, 1).await.unwrap();
+    assert_eq!(receiver.recv().await, Err(StreamError::Busy(Refusal::Declined)));
+    for pair in [first, second] {
+        wait_until("it is freed", || stats(&pair.server).open == 0);
+        assert!(stats(&pair.server).started > 0 && stats(&pair.server).lost == 0);
+    }
+}
+
 /// A host with no streams is as one of a release that had none.
 #[tokio::test]
 async fn a_stream_passes_over_replicas_that_are_dead_or_lack_it_and_says_so_if_all_do() {
     let (mut pair, plain) = (Pair::new(mirror()), Pair::new(echo()));
-    let dead = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let dead = UdpSocket::bind("127.0.0.1:0").unwrap();
     let replicas = [dead.local_addr().unwrap(), plain.server.address(), pair.server.address()];
     pair.shard = pair.client.shard(&replicas).unwrap();
     for _ in 0..20 {

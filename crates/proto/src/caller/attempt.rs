@@ -3,13 +3,15 @@
 use std::ops::Deref;
 use std::time::Duration;
 
+use rand::Rng;
+
 use super::call::OpenCall;
 use super::fence::Flight;
 use super::origin::Estimate;
 use super::session::Session;
 use super::tail::{Tail, TailPlace, patience};
 use super::{Call, Caller};
-use crate::credit::{Clearance, prefix_budget};
+use crate::credit::{Clearance, draw_write_prefix, prefix_budget};
 use crate::message::{Bar, Inbound, Outbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::tuning::{
@@ -222,7 +224,7 @@ impl<T> Caller<T> {
             TailPlace::Granted if is_again => {
                 (call.payload.len() as u32, patience(&self.settings, time_left))
             }
-            _ => (prefix_bytes(&self.settings, now, call, session), Duration::ZERO),
+            _ => (prefix(&self.settings, now, (call, session), &mut self.random), Duration::ZERO),
         };
         let estimate = origin.estimate(call.method);
         let (first_grant_bytes, expected_bytes) =
@@ -499,13 +501,22 @@ fn moves_after<T>(
 }
 
 /// How much of a request goes without a grant.
-fn prefix_bytes(settings: &Settings, now: Time, call: &Call, session: &Session) -> u32 {
+fn prefix(
+    settings: &Settings,
+    now: Time,
+    (call, session): (&Call, &Session),
+    random: &mut impl Rng,
+) -> u32 {
     let size = call.payload.len() as u32;
     if size as usize <= ANNOUNCEMENT_WIRE_BYTES || !settings.grants.is_scheduled() {
         return size;
     }
     let own_budget = prefix_budget(settings, Duration::ZERO);
-    size.min(own_budget).min(session.route.prefix_bytes(now, call.method.service).unwrap_or(size))
+    match own_budget.min(session.route.prefix_bytes(now, call.method.service).unwrap_or(size)) {
+        budget if size <= budget => size,
+        budget if call.is_write => draw_write_prefix(settings, (size, budget), random),
+        budget => budget,
+    }
 }
 
 /// How much of a response comes without a grant of its own, and how much of that is expected.

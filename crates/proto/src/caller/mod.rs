@@ -12,6 +12,7 @@
 //! | `session`, `receive`, `transmit` | speaking to one server |
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
 //! | `replicas`, `route` | choosing a server, by what is known of each |
+//! | `lateness` | finding a server that is slow although it reports no load |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
 //! | `cutoffs`, `congestion` | holding back what an overload, or a full network, has no room for |
@@ -36,6 +37,7 @@ mod detour;
 mod fence;
 mod grant;
 mod hold;
+mod lateness;
 mod lessons;
 mod notes;
 mod origin;
@@ -67,6 +69,7 @@ pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::GrantQueue;
 use self::hold::Hold;
+use self::lateness::Judge;
 use self::lessons::Lessons;
 pub use self::origin::Origin;
 pub use self::proxy::Proxy;
@@ -145,22 +148,32 @@ pub enum Ending {
 }
 
 /// Why a call was refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
     /// Its service is overloaded, and takes only pages of a higher priority for now.
+    #[error("its service is overloaded; try again later, or add capacity")]
     Overloaded,
     /// Its server could not have started it before its deadline.
+    #[error("it could not have started in time; give it longer, or add capacity")]
     Deadline,
     /// Its servers would not run it, because they are stopping or their handlers declined.
+    #[error("its servers would not run it; try again later, or see their logs")]
     Declined,
     /// It was never sent, or not all of it, because its servers have not been answering.
+    #[error("its servers are silent; check that they are up and share our secret")]
     Unreachable,
     /// The network, or this host's cores, link or tables, are full. A write was never sent.
+    #[error("this host is overloaded; make fewer calls, or give it cores")]
     CallerOverloaded,
     /// It was never sent, because this host has stopped.
+    #[error("this client's host is not running; start it, and keep it alive")]
     Stopped,
     /// Its server holds as much as it may for this machine's calls to its service. For a write to
     /// a cache: that is at its quota, or one of its servers is at its memory limit.
+    #[error(
+        "its server has no memory left for it; if it is a write to a cache, delete keys or raise \
+         the limit, and if not, have fewer calls open at once and look for handlers that hang"
+    )]
     Full,
 }
 
@@ -201,6 +214,7 @@ pub struct Caller<T> {
     unbooked_received: Unbooked,
     lessons: Lessons,
     watch: Watch,
+    judge: Judge,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
@@ -229,6 +243,7 @@ impl<T> Caller<T> {
             unbooked_received: Unbooked::default(),
             lessons: Lessons::default(),
             watch: Watch::default(),
+            judge: Judge::default(),
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,

@@ -11,6 +11,7 @@ use crossbeam_utils::CachePadded;
 use super::Call;
 use super::congestion::Control;
 use super::cutoffs::LaterRounds;
+use super::lateness::Norm;
 use super::lessons::Lesson;
 use crate::credit::Overload;
 use crate::support::{Gauge, Table};
@@ -69,6 +70,7 @@ pub struct Origin {
     expected_until_ns: CachePadded<AtomicU64>,
     estimates: Table<Estimate, 32>,
     pub(super) congestion: Control,
+    pub(super) norm: CachePadded<Norm>,
     /// By the methods that a page's first round calls.
     pub(super) later_rounds: Table<LaterRounds, 16>,
 }
@@ -86,6 +88,7 @@ impl Origin {
             later_rounds: Table::default(),
             estimates: Table::default(),
             congestion: Control::default(),
+            norm: CachePadded::default(),
         }
     }
 

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use super::cutoffs::Cutoff;
+use super::lateness::Lateness;
 use crate::Time;
 use crate::credit::Cutoffs;
 use crate::settings::datagram_bytes;
 use crate::support::{Dated, Table};
-use crate::tuning::{LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
+use crate::tuning::{LATENESS_MEMORY, LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
 use crate::wire::Report;
 
 /// One server, as one origin sees it.
@@ -31,13 +32,14 @@ pub struct Route {
     /// Zero while the server answers. Once it has gone silent, when to ping it next.
     ping_at_ns: AtomicU64,
     silent_since_ns: AtomicU64,
-    /// By then all that its services have reported of loads and prefixes will have faded.
+    /// By then its lateness, and its services' loads and prefixes, will all have faded.
     loaded_until_ns: AtomicU64,
     /// Only for the services that have been overloaded.
     cutoffs: OnceLock<Box<Table<[Cutoff; 2], 64>>>,
     pub(super) address: SocketAddr,
     /// Until when the way to it counts as having a queue.
     queued_until_ns: AtomicU64,
+    lateness: Lateness,
     services: Table<LastReport, 8>,
 }
 
@@ -75,6 +77,7 @@ impl Route {
             cutoffs,
             address,
             queued_until_ns: AtomicU64::new(0),
+            lateness: Lateness::default(),
             services,
         }
     }
@@ -154,14 +157,9 @@ impl Route {
 
     /// A report of no load and no limit on the prefix is news only after one that had either.
     pub(super) fn note_report(&self, now: Time, service: u32, report: Report) {
-        let loaded_until = Time::from_nanos(self.loaded_until_ns.load(Relaxed));
         if report.load > 0 || report.prefix_bytes > 0 {
-            // Pages read this line, so it is written only now and then.
-            if loaded_until < now + NEWS_MEMORY {
-                let until = now + NEWS_MEMORY + NEWS_MEMORY / 4;
-                self.loaded_until_ns.store(until.as_nanos(), Relaxed);
-            }
-        } else if now >= loaded_until {
+            self.keep_news_for(now, NEWS_MEMORY);
+        } else if !self.has_news(now) {
             return;
         }
         let last = self.services.get(service);
@@ -170,6 +168,24 @@ impl Route {
         let weight = (4.0 * gap.div_duration_f32(NEWS_MEMORY)).min(1.0);
         last.load.set(now, load + weight * (report.load() - load));
         last.prefix_bytes.set(now, report.prefix_bytes.into());
+    }
+
+    /// Takes the [mark](super::lateness::Judge::mark) of a round trip.
+    pub(super) fn note_lateness(&self, now: Time, mark: f32) {
+        if self.lateness.add(now, mark) {
+            self.keep_news_for(now, LATENESS_MEMORY);
+        }
+    }
+
+    /// Pages read this line, so it is written only now and then.
+    fn keep_news_for(&self, now: Time, memory: Duration) {
+        if !self.has_news(now + memory) {
+            self.loaded_until_ns.fetch_max((now + memory + memory / 4).as_nanos(), Relaxed);
+        }
+    }
+
+    fn has_news(&self, now: Time) -> bool {
+        now.as_nanos() < self.loaded_until_ns.load(Relaxed)
     }
 
     /// Says that the way to it has a queue. Pages read that, so it is written only now and then.
@@ -203,8 +219,9 @@ impl Route {
 
     /// Whether its [weight](Self::weight) may be under one. If so, that is being fetched.
     pub(super) fn prefetch_load(&self, now: Time, service: u32) -> bool {
-        let is_loaded = now.as_nanos() < self.loaded_until_ns.load(Relaxed);
+        let is_loaded = self.has_news(now);
         if is_loaded {
+            oncue_sync::prefetch(&self.lateness);
             self.services.prefetch(service);
         }
         is_loaded
@@ -212,16 +229,17 @@ impl Route {
 
     /// Its chance of being chosen, over that of a server with no load. It is never zero.
     pub(super) fn weight(&self, now: Time, service: u32) -> f32 {
-        if now.as_nanos() >= self.loaded_until_ns.load(Relaxed) {
+        if !self.has_news(now) {
             return 1.0;
         }
         let load = self.services.get(service).load.faded(now, NEWS_MEMORY);
+        let load = load.max(self.lateness.load(now));
         (1.0 - load).powi(STEERING_POWER).max(1.0 / 1024.0)
     }
 
     /// The prefix that the service last asked for, unless its queue has had time to change.
     pub(super) fn prefix_bytes(&self, now: Time, service: u32) -> Option<u32> {
-        if now.as_nanos() >= self.loaded_until_ns.load(Relaxed) {
+        if !self.has_news(now) {
             return None;
         }
         let (bytes, age) = self.services.get(service).prefix_bytes.get(now);

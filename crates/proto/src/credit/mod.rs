@@ -22,6 +22,7 @@ pub(crate) use meter::{Event, Reading};
 pub(crate) use overload::{Overload, cutoff_at};
 pub use policy::Grants;
 pub(crate) use policy::{Class, Rank};
+pub(crate) use prefix::draw_write_prefix;
 pub use prefix::{Prefix, prefix_budget};
 pub(crate) use probation::Probation;
 pub(crate) use send_queue::{Clearance, Message, SendQueue};

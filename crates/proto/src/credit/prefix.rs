@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use crate::Settings;
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 
@@ -31,4 +33,20 @@ pub fn prefix_budget(settings: &Settings, start_in: Duration) -> u32 {
                 .max(ANNOUNCEMENT_WIRE_BYTES as u32)
         }
     }
+}
+
+/// The prefix of a write of `size` bytes, which is over its `budget`.
+///
+/// A part of a request saves it no round trip, and a write has the least time to spare for one. So
+/// one of a few prefixes goes whole with the chance `budget / size`, and otherwise sends nothing.
+/// Many writers together then send no more than their budgets. See `journal/prefix.md`.
+pub(crate) fn draw_write_prefix(
+    settings: &Settings,
+    (size, budget): (u32, u32),
+    random: &mut impl Rng,
+) -> u32 {
+    if size > settings.whole_write_bytes_max() || settings.prefix == Prefix::Fixed {
+        return budget;
+    }
+    if random.random_ratio(budget, size) { size } else { 0 }
 }

@@ -59,7 +59,7 @@ impl Server {
             return self.turn_down(key, Reason::Declined);
         }
         // A cut within a packet would lose that packet, so a prefix is taken whole or not at all.
-        let is_taken = was_granted || announce.prefix <= self.prefix_bytes_max();
+        let is_taken = was_granted || announce.prefix <= self.prefix_bytes_max(target);
         let prefix = if is_taken { announce.prefix } else { 0 };
         let size = announce.size as usize;
         let needs_grant = prefix < announce.size;
@@ -181,11 +181,15 @@ impl Server {
 
     /// The most that a caller with these settings would send unasked. A longer prefix is asked for
     /// again under a grant.
-    fn prefix_bytes_max(&self) -> u32 {
+    fn prefix_bytes_max(&self, target: Target) -> u32 {
         if !self.settings.grants.is_scheduled() {
             return u32::MAX;
         }
-        self.settings.standing_prefix_bytes().max(self.settings.packet_prefix_bytes())
+        let own = match target.is_write {
+            true => self.settings.whole_write_bytes_max(),
+            false => self.settings.standing_prefix_bytes(),
+        };
+        own.max(self.settings.packet_prefix_bytes())
     }
 
     /// Whether a session's table is filling up.

@@ -71,6 +71,39 @@ fn the_prefix_shrinks_with_the_queue_and_recovers() {
 }
 
 #[test]
+fn short_writes_often_need_no_grant_and_together_send_no_more_than_prefixes() {
+    for (size, grants) in [(600, 0..=0), (800, 80..=140), (2400, 340..=400), (2500, 500..=500)] {
+        let mut world = world(Grants::Cpu, 1);
+        world.call(0, WRITE, (8, 8));
+        world.run_for(micros(200));
+        let mut unasked_bytes = 0;
+        for _ in 0..500 {
+            let (packets, bytes) = world.sent[0];
+            let call = world.call(0, WRITE, (size, 8));
+            world.run_for(micros(1));
+            unasked_bytes += world.sent[0].1 - bytes + 42 * (world.sent[0].0 - packets);
+            world.run_for(micros(200));
+            assert!(world.is_answered(call));
+        }
+        assert!(grants.contains(&world.counters().grants), "{size}: {:?}", world.counters());
+        assert!(unasked_bytes <= 448 << 10, "{size}: {unasked_bytes}");
+    }
+}
+
+/// As a server of the last release does with any prefix that is over a packet.
+#[test]
+fn a_whole_write_that_is_too_long_for_its_server_is_asked_for_again() {
+    let mut world = World::new(1, Settings { port_buffer_bytes: 128 << 10, ..<_>::default() }, 0);
+    let client = world.add_client_with(Settings::default());
+    for _ in 0..50 {
+        let call = world.call(client, WRITE, (1500, 8));
+        world.run_for(micros(300));
+        assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    }
+    assert!(world.counters().grants == 50 && world.counters().stray_pieces > 0);
+}
+
+#[test]
 fn cpu_grants_by_start_and_size_grants_by_size() {
     for (grants, small_runs_first) in [(Grants::Cpu, false), (Grants::Size, true)] {
         let mut world = world(grants, 4);

@@ -7,6 +7,7 @@
 
 mod notice;
 mod pace;
+mod quickest;
 mod spacing;
 mod stuck;
 mod usher;

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use super::notice::Notice;
+use super::quickest::Quickest;
 use super::spacing::{Spacing, is_large};
 use super::stuck::Shards;
 use super::usher::REST_MAX;
@@ -170,6 +171,7 @@ pub(super) struct Pace {
     deviation: Duration,
     /// What a save takes at least. It falls at once and rises slowly, so a stall leaves no mark.
     took_least: Duration,
+    quickest: Quickest,
     /// The share of its writers that have lately waited in vain, and when it was last counted.
     refused: (f32, Time),
     /// Its attempts without an answer, beyond those that are allowed.
@@ -241,7 +243,7 @@ impl Pace {
 
     /// Whether a write that just misses one attempt may have no time for the next.
     pub(super) fn is_slow(&self, timeout: Duration) -> bool {
-        self.took_least > timeout / SLOW_PARTS
+        self.quickest.are_all_over(timeout / SLOW_PARTS)
     }
 
     /// A short attempt is for getting past a dead server. At one that is far or slow it adds load.
@@ -343,6 +345,7 @@ impl Pace {
             let whole = now.saturating_sub(sent_at);
             self.deviation = blend(self.deviation, whole.abs_diff(self.took));
             self.took_least = whole.min(blend(self.took_least, 2 * self.took_least + PAUSE));
+            self.quickest.note_save(sent_at, now);
             (self.took, self.saved_at) = (blend(self.took, whole), now);
         }
     }

@@ -133,6 +133,14 @@ impl History {
         }
     }
 
+    /// Starts to fetch what [`Self::holds_seen`] will read, if the position is recent.
+    #[inline]
+    pub(crate) fn prefetch(&self, Seen { position, .. }: Seen) {
+        // Only its low bits matter, which are those of its index.
+        self.strides.prefetch(position / STRIDE);
+        self.entries.prefetch(position);
+    }
+
     /// Whether [`Self::holds_seen`] goes by the very entry.
     pub(crate) fn remembers(&self, end: u64, seen: Seen) -> bool {
         let epoch = Epoch::of_position(end);

@@ -57,6 +57,12 @@ impl Trail {
     }
 
     #[inline]
+    pub(super) fn prefetch(&self, place: u64) {
+        let print = self.last.as_ref().map(|last| &last.prints[(place % BLOCK_PLACES) as usize]);
+        print.into_iter().for_each(oncue_sync::prefetch);
+    }
+
+    #[inline]
     pub(super) fn get(&self, place: u64) -> Option<u16> {
         let number = place / BLOCK_PLACES;
         let block = self.last.as_ref().filter(|last| last.number == number).or_else(|| {

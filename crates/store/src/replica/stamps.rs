@@ -94,7 +94,7 @@ impl OwnStamp {
 }
 
 impl Replica {
-    /// Tells it what one flush usually takes on its host's disk, which is what a stamp would add.
+    /// Tells it what a stamp would add on its host's disk: one usual flush, or more on a busy one.
     /// The time until a save is reported would not do: on a busy host most of that is other waits.
     pub fn set_flush_time(&mut self, time: Duration) {
         self.saving.stamp.flush_time = time;

@@ -38,7 +38,7 @@ use crate::batch::EntryRef;
 use crate::dates::Dates;
 use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
-use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS};
+use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS, Part};
 use crate::wire::Known;
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, Time, WriteRequest,
@@ -220,7 +220,16 @@ impl View {
 
     /// Makes the look-ups of these keys that follow cheaper.
     pub(crate) fn prefetch(&self, keys: &[&[u8]]) {
-        self.table.prefetch_reads(keys);
+        Table::prefetch_reads(keys.iter().map(|&key| (&self.table, key)), Part::Head);
+    }
+
+    /// The same for reads of many views, each with its key and what its client has seen.
+    pub(crate) fn prefetch_all<'a>(
+        reads: impl Iterator<Item = (&'a Self, &'a [u8], Seen)> + Clone,
+    ) {
+        reads.clone().for_each(|(view, ..)| oncue_sync::prefetch(view));
+        reads.clone().for_each(|(view, _, seen)| view.history.prefetch(seen));
+        Table::prefetch_reads(reads.map(|(view, key, _)| (&view.table, key)), Part::Value);
     }
 
     /// As [`Self::get`], with all else that is known of the key.

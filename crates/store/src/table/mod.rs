@@ -15,8 +15,8 @@ use holes::Sizes;
 pub(crate) use holes::{Holes, Pass, STEP_BYTES};
 pub(crate) use item::{Header, Item, NEVER_MS};
 pub use item::{ItemRef, KEY_OVERHEAD_BYTES_MAX, key_overhead_bytes};
-pub(crate) use trie::Items;
 use trie::Trie;
+pub(crate) use trie::{Items, Part};
 pub(crate) use usage::{Age, Hand, Hits};
 
 use crate::{InvalidWrite, VALUE_BYTES_MAX, check_key};
@@ -82,9 +82,9 @@ impl Table {
         self.trie.prefetch(keys);
     }
 
-    /// The same for reading them.
-    pub(crate) fn prefetch_reads(&self, keys: &[&[u8]]) {
-        self.trie.prefetch_reads(keys);
+    /// The same for reading this `part` of some items, each in its own table.
+    pub(crate) fn prefetch_reads<'a>(keys: impl Iterator<Item = (&'a Self, &'a [u8])>, part: Part) {
+        Trie::prefetch_reads(keys.map(|(table, key)| (&table.trie, key)), part);
     }
 
     pub(crate) fn put(&mut self, item: &Item) {

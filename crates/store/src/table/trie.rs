@@ -32,6 +32,15 @@ const LEAF_LINES: usize = 4;
 const HEAD_LINES: usize = 2;
 const USUAL_LINES: usize = 10;
 
+/// How much of an item is worth fetching ahead.
+#[derive(Clone, Copy)]
+pub(crate) enum Part {
+    /// Its header and its key.
+    Head,
+    /// Those and a usual value.
+    Value,
+}
+
 /// Each node holds the first expiry beneath it, which makes the trie its own expiry index.
 #[derive(Clone, Default)]
 enum Link {
@@ -144,15 +153,15 @@ impl Trie {
         }
     }
 
-    /// The leaves of these keys, with the keys' tags. It takes each step for all of them before the
-    /// next, so that they wait for memory together. `visit` is shown the children of each branch.
-    fn walk_together<'a>(
-        &self,
-        keys: impl Iterator<Item = &'a [u8]>,
+    /// The leaves of these keys, each in its own trie, with the keys' tags. It takes each step for
+    /// all of them before the next, so that they wait for memory together. `visit` is shown the
+    /// children of each branch.
+    fn walk_together<'a, 'b>(
+        keys: impl Iterator<Item = (&'a Self, &'b [u8])>,
         visit: impl Fn(&[Link]),
-    ) -> SmallVec<[(&Leaf, u8); 32]> {
+    ) -> SmallVec<[(&'a Leaf, u8); 32]> {
         let mut walks: SmallVec<[_; 32]> =
-            keys.map(|key| (&self.root, Path::new(key, self.seed))).collect();
+            keys.map(|(trie, key)| (&trie.root, Path::new(key, trie.seed))).collect();
         let mut leaves = SmallVec::new();
         while !walks.is_empty() {
             walks.iter().for_each(|&(link, path)| link.prefetch(path));
@@ -173,10 +182,14 @@ impl Trie {
     }
 
     /// Starts to fetch what [`Self::get`] will read.
-    pub(crate) fn prefetch_reads(&self, keys: &[&[u8]]) {
-        let leaves = self.walk_together(keys.iter().copied(), |_| ());
+    pub(crate) fn prefetch_reads<'a>(keys: impl Iterator<Item = (&'a Self, &'a [u8])>, part: Part) {
+        let lines = match part {
+            Part::Head => HEAD_LINES,
+            Part::Value => USUAL_LINES,
+        };
+        let leaves = Self::walk_together(keys, |_| ());
         let items = leaves.into_iter().flat_map(|(leaf, tag)| leaf.tagged(tag));
-        items.for_each(|(_, item)| item.prefetch(HEAD_LINES));
+        items.for_each(|(_, item)| item.prefetch(lines));
     }
 
     /// The same for [`Self::set`]. A copy of a node counts a reference to each child. Those counts
@@ -187,7 +200,8 @@ impl Trie {
             Link::Branch(_, node) => prefetch_lines(node.heap_ptr().cast(), 1),
             Link::Leaf(leaf) => prefetch_lines(leaf.0.heap_ptr().cast(), 1),
         };
-        let leaves = self.walk_together(keys, |children| children.iter().for_each(fetch_count));
+        let keys = keys.map(|key| (self, key));
+        let leaves = Self::walk_together(keys, |children| children.iter().for_each(fetch_count));
         leaves.into_iter().flat_map(|(leaf, _)| leaf.items()).for_each(|item| item.prefetch(1));
     }
 
@@ -260,9 +274,9 @@ fn expiry_of(item: &Item) -> u64 {
 }
 
 /// Changes a node, after copying it if a clone shares it.
-fn change<Head: Copy, Part: Clone, T>(
-    node: &mut ThinArc<Head, Part>,
-    work: impl FnOnce(&mut Head, &mut [Part]) -> T,
+fn change<Head: Copy, Slot: Clone, T>(
+    node: &mut ThinArc<Head, Slot>,
+    work: impl FnOnce(&mut Head, &mut [Slot]) -> T,
 ) -> T {
     if !node.with_arc(Arc::is_unique) {
         *node = ThinArc::from_header_and_iter(node.header.header, node.slice.iter().cloned());

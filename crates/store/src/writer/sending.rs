@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::flight::Flight;
 use super::pending::Due;
-use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, Step, Writer, size_time};
+use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, RETRY_TIME, Step, Writer, size_time};
 use crate::gate::Verdict;
 use crate::{Delays, Stamp, Time, WriteRequest};
 
@@ -17,8 +17,9 @@ const PROBE_TIME: Duration = Duration::from_millis(5);
 /// An expiry counted from a log time older than this may be too near for the leader to accept.
 const LOG_TIME_AGE_MAX: Duration = Duration::from_millis(1_200);
 /// A writer makes up for this much more age without a probe. A client of a large fleet writes to
-/// each shard only every few seconds, so nearly every write would otherwise need one.
-const AGE_MADE_UP_MAX: Duration = Duration::from_secs(30);
+/// each shard only every few seconds, so nearly every write would otherwise need one. A shared
+/// writer takes it from the [`RETRY_TIME`] that its requests live longer, so it must be well under.
+const AGE_MADE_UP_MAX: Duration = Duration::from_secs(RETRY_TIME.as_secs() / 2);
 
 impl<Tag> Writer<Tag> {
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].

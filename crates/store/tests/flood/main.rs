@@ -184,6 +184,28 @@ fn a_gate_lets_about_as_many_writes_through_however_they_are_gathered() {
 }
 
 #[test]
+fn writers_gather_at_a_server_that_stays_slow_and_not_after_a_stall() {
+    let (mut gate, mut now, timeout) = (Gate::<()>::default(), SECOND, USUAL.timeout);
+    let size_time = Duration::ZERO;
+    // Says whether the first writer had to wait.
+    let mut wave = |(writers, held): (usize, Duration)| {
+        let want = Want { shard: 0, deadline: now + timeout, timeout, crowd: 0, size_time };
+        let waits = Vec::from_iter((0..writers).map(|_| gate.enter(want, now, || ()).is_none()));
+        while gate.poll(now).is_some() {}
+        let sign = Sign::Saved(Notice { held, ..Notice::default() });
+        let sample = Sample { sign, sent_at: now, size_time, timeout };
+        (0..writers).for_each(|_| gate.leave(0, Some(sample), now + held));
+        now += SECOND;
+        waits[0]
+    };
+    let (quick, slow) = (timeout / 12, timeout / 3);
+    let stalls = [(1, quick), (1, quick), (9, slow), (1, quick), (1, slow), (1, slow), (1, quick)];
+    assert_eq!(stalls.map(&mut wave), [false; 7]);
+    let lasting = [slow, slow, slow, slow, quick, quick].map(|held| wave((1, held)));
+    assert_eq!(lasting, [false, false, false, true, true, false]);
+}
+
+#[test]
 fn a_patient_write_that_has_waited_behind_one_slow_flush_is_still_sent() {
     let (mut gate, mut now, timeout) = (Gate::<()>::default(), SECOND, SECOND);
     let (size_time, mut made_at) = (Duration::ZERO, now);

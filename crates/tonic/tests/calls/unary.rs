@@ -180,6 +180,7 @@ async fn methods_are_writes_unless_listed_as_reads() {
         client.call(&shard, oncue::Method::raw_read("oncue", "services"), Default::default());
     let list = String::from_utf8(list.await.into_result().unwrap().to_vec()).unwrap();
     assert!(list.contains("Get, Peek, Put (write)"), "{list}");
+    assert!(list.contains("Chat (write)"), "{list}");
 
     let mut careful = NotesClient::new(channel(&caller, &Schema::default(), &[&server]));
     assert_eq!(careful.get(note("a")).await.unwrap().into_inner(), note("a"));
@@ -236,9 +237,9 @@ async fn a_request_that_is_not_grpc_fails_in_a_way_that_its_caller_knows() {
     let client = caller.client().with_timeout(PATIENCE);
     let shard = client.shard(&[server.address()]).unwrap();
     let plain_protobuf = b"\x0a\x0cHello, world";
-    for method in ["Get", "Follow"] {
+    let get = oncue::Method::raw_read("notes.Notes", "Get");
+    for method in [get, oncue::Method::raw_write("notes.Notes", "Follow")] {
         for request in [&b""[..], plain_protobuf] {
-            let method = oncue::Method::raw_read("notes.Notes", method);
             let error =
                 client.call(&shard, method, request.into()).await.into_result().unwrap_err();
             assert!(error.to_string().contains("not gRPC's"), "{error}");

@@ -13,7 +13,7 @@ use super::ledger::{Expected, Ledger, Opening};
 use super::pages::PageNumber;
 use crate::measure::{Class, Offer};
 use crate::node::{GUEST_SERVICE, NodeSpec, compute_method, planned_method, shard_map};
-use crate::plan::{Call, Operation, Plan};
+use crate::plan::{Call, Operation, Placement, Plan};
 use crate::workload::ServiceKind;
 
 /// Why a call is made.
@@ -79,7 +79,8 @@ impl Reach {
         // A seed picks the cell, and a run's builders take the cells in turn from there.
         let number = node.builder.as_ref().map_or(0, |builder| builder.number.into());
         let locality = Locality { domain: None, number: plan.workload.seed.wrapping_add(number) };
-        let first_calls = plan.placement().first_calls(locality.number);
+        let visited = node.visit.as_ref().map(|visit| Placement::of_map(visit.map.clone()));
+        let first_calls = visited.as_ref().unwrap_or(plan.placement()).first_calls(locality.number);
         let address = |server: usize| map.servers[server].address;
         let shards = |service| {
             let replicas = |shard| match only_server {

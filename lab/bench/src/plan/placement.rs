@@ -36,7 +36,13 @@ impl Placement {
             |n: usize| ServerEntry::new(format!("s{n}"), (Ipv4Addr::from_bits(n as u32), 1).into());
         let mut map = ShardMap::spread((0..servers).map(entry).collect(), &["any"], servers);
         map.caches[0].copies = Some(copies as u8);
-        Self { servers, layout: Arc::new(map.copy_layout(&map.caches[0])), map: Some(map.into()) }
+        Self::of_map(map)
+    }
+
+    /// With the read copies of the map's first cache, whose cells follow its failure domains.
+    pub fn of_map(map: ShardMap) -> Self {
+        let (servers, layout) = (map.servers.len(), Arc::new(map.copy_layout(&map.caches[0])));
+        Self { servers, map: (layout.cells() > 0).then(|| map.into()), layout }
     }
 
     /// How many servers hold each shard.

@@ -11,8 +11,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Parser};
-use oncue_bench::plan::{Plan, Size};
+use oncue_bench::plan::{Placement, Plan, Size};
 use oncue_bench::workload::{Portion, Workload};
+use oncue_cache::ShardMap;
 
 /// Carries pages' bytes over bare UDP, and prints as JSON how long they took.
 #[derive(Parser)]
@@ -22,6 +23,9 @@ enum Command {
     /// Makes one builder's pages, which are those of `oncue bench --cluster` with the same flags.
     Pages {
         workload: PathBuf,
+        /// The cluster's map, which lists the same servers. Calls go where it has copies.
+        #[arg(long)]
+        map: PathBuf,
         #[arg(long, default_value_t = 1.0)]
         scale: f64,
         #[arg(long, default_value_t = 1.0)]
@@ -57,7 +61,7 @@ fn main() -> Result<()> {
     let (pages, run) = match Command::parse() {
         Command::Serve { listen } => return exchange::serve(listen),
         Command::Ping(run) => (pages::pings(run.servers.len(), run.seconds), run),
-        Command::Pages { workload, scale, scale_keys, seed, builder, cores, batch, run } => {
+        Command::Pages { workload, map, scale, scale_keys, seed, builder, cores, batch, run } => {
             let mut workload: Workload = std::fs::read_to_string(workload)?.parse()?;
             workload.pages_per_server_per_second *= scale;
             workload.seed = seed;
@@ -70,7 +74,8 @@ fn main() -> Result<()> {
                 cores,
                 whole_pages: true,
             };
-            (pages::draw(&Plan::new(workload, size), batch), run)
+            let placement = Placement::of_map(ShardMap::load(&map)?);
+            (pages::draw(&Plan::new(workload, size), &placement, batch), run)
         }
     };
     println!("{}", exchange::call(&pages, &run.servers, run.slo_us * 1000)?);

@@ -33,7 +33,7 @@ pub(crate) fn pings(servers: usize, seconds: f64) -> Vec<Page> {
     (0..(seconds * 1e9) as u64 / PING_EVERY_NS).map(ping).collect()
 }
 
-pub(crate) fn draw(plan: &Plan, calls_max: u64) -> Vec<Page> {
+pub(crate) fn draw(plan: &Plan, placement: &Placement, calls_max: u64) -> Vec<Page> {
     let (mut pages, mut calls) = (Vec::new(), Vec::new());
     for stream in 0..STREAMS {
         let arrivals = Arrivals::new(plan, stream, 1.0 / STREAMS as f64);
@@ -43,7 +43,7 @@ pub(crate) fn draw(plan: &Plan, calls_max: u64) -> Vec<Page> {
             let _id: u64 = random.random();
             if arrivals.keeps_page(plan, due_ns, &mut random) {
                 plan.draw_page(due_ns, &mut random, &mut calls);
-                let batches = gather(plan, &calls, calls_max, &mut random);
+                let batches = gather(plan, placement, &calls, calls_max, &mut random);
                 pages.push(Page { due_ns, is_measured: due_ns >= plan.measure_from_ns(), batches });
             }
             due_ns = next_ns;
@@ -54,25 +54,29 @@ pub(crate) fn draw(plan: &Plan, calls_max: u64) -> Vec<Page> {
 }
 
 /// A call joins a batch that goes to one of its replicas anyway, so a page touches few servers.
-fn gather(plan: &Plan, calls: &[Call], calls_max: u64, random: &mut impl Rng) -> Vec<Batch> {
-    let placement = Placement::new(plan.size.servers);
+fn gather(
+    plan: &Plan,
+    placement: &Placement,
+    calls: &[Call],
+    calls_max: u64,
+    random: &mut impl Rng,
+) -> Vec<Batch> {
+    let first_calls = placement.first_calls(plan.workload.seed);
     let mut batches =
         Vec::from_iter((0..placement.servers).map(|server| Batch { server, ..Batch::default() }));
     let mut full = Vec::new();
     for call in calls {
         let value_bytes = |key| plan.value(key, PRELOADED).bytes;
-        let ring = placement.replicas(call.shard);
-        let (mut replicas, request_bytes, response_bytes) = match call.operation {
-            Operation::Read(key, _) => (ring, key.name().len(), value_bytes(key)),
-            Operation::Write(key) => (ring, key.name().len() + value_bytes(key), 0),
-            Operation::Compute(request) => (
-                placement.scattered(&plan.workload.services[call.service].name, call.shard),
-                request.body.bytes,
-                request.response_bytes as usize,
-            ),
+        let (request_bytes, response_bytes) = match call.operation {
+            Operation::Read(key, _) => (key.name().len(), value_bytes(key)),
+            Operation::Write(key) => (key.name().len() + value_bytes(key), 0),
+            Operation::Compute(request) => (request.body.bytes, request.response_bytes as usize),
         };
+        let mut readers = first_calls(&plan.workload.services[call.service], call.shard);
+        let near = if readers.near > 0 { readers.near } else { readers.servers.len() };
+        let replicas = &mut readers.servers[..near];
         replicas.shuffle(random);
-        let server = replicas.into_iter().find(|&server| batches[server].calls > 0);
+        let server = replicas.iter().copied().find(|&server| batches[server].calls > 0);
         let batch = &mut batches[server.unwrap_or(replicas[0])];
         if batch.calls == calls_max {
             full.push(std::mem::replace(batch, Batch { server: batch.server, ..Batch::default() }));

@@ -1,12 +1,12 @@
 //! Attempts at writes, which end early if their server is silent and a follower names another
-//! leader. The library's client does the same in `crates/cache/src/client/attempts.rs`.
+//! leader. The rules are in [`oncue_store::failover`], and only the timers are here.
 
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Call, Ending};
-use oncue_store::PAUSE;
 use oncue_store::link::{QUESTION_TIME, TICK};
-use oncue_store::wire::{Again, GetRequest, GetResponse, NO_RANK, Place};
-use zerocopy::{FromBytes, FromZeros, IntoBytes};
+use oncue_store::wire::GetRequest;
+use oncue_store::{PAUSE, failover};
+use zerocopy::FromZeros;
 
 use super::writes::Sent;
 use super::{Builder, Errand};
@@ -52,10 +52,9 @@ impl Builder {
             return;
         }
         let voters = context.world.placement.replicas(shard.shard());
-        let rank = voters.iter().position(|&it| it == server).expect("it writes to a voter");
-        let mut others = (1..REPLICAS).map(|step| voters[(rank + step) % REPLICAS]);
-        let Some(other) = others.find(|&it| !routes.is_away(it, now)) else { return };
-        let question = question(routes, (other, shard), context);
+        let is_away = |rank: usize| routes.is_away(voters[rank], now);
+        let other = failover::next_rank(rank_of(server, shard, context), REPLICAS, is_away);
+        let question = question(routes, (voters[other], shard), context);
         context.calls.push((question, Token::Builder(Errand::Silence(key))));
     }
 
@@ -77,10 +76,7 @@ impl Builder {
         let (Some((shard, sent)), Ending::Response(_, body)) = (self.awaited(key), ending) else {
             return;
         };
-        let (Again { leader, .. }, _) = Again::read_from_prefix(&body[size_of::<GetResponse>()..])
-            .expect("the transport delivers what was sent");
-        let voters = context.world.placement.replicas(shard.shard());
-        if leader != NO_RANK && voters[usize::from(leader)] != sent.server {
+        if failover::is_replaced(rank_of(sent.server, shard, context), &body) {
             self.hear_write(key.client, key.shard_id, Ending::Timeout, context);
         }
     }
@@ -92,14 +88,19 @@ impl Builder {
     }
 }
 
+fn rank_of(server: usize, shard: Key, context: &Context) -> usize {
+    let voters = context.world.placement.replicas(shard.shard());
+    voters.iter().position(|&it| it == server).expect("it writes to a voter")
+}
+
 /// Asks `server` who leads the shard of `key`.
 fn question(routes: &mut Routes, (server, key): (usize, Key), context: &mut Context) -> Call {
     let (shard_id, now) = (u64::from(context.world.shard_id(key)).into(), context.now());
-    let header = GetRequest { shard_id, only_checks: 1, ..GetRequest::new_zeroed() };
+    let header = GetRequest { shard_id, ..GetRequest::new_zeroed() };
     plain_call(
         routes.to([server], context.random),
         context.world.method(key.service(), false),
-        join(&[header.as_bytes(), Place::default().as_bytes()]),
+        failover::question(header, join),
         (now, now + QUESTION_TIME),
     )
 }

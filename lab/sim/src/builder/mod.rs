@@ -227,7 +227,10 @@ impl Builder {
         let now = context.now();
         let Some(why) = PageCutoffs::default().refuse(now, &context.calls[first_call..]) else {
             let calls = &mut context.calls[first_call..];
-            plan_page(now, calls, context.random);
+            // A plan may move a call to another lane, where a write would have to open a session.
+            calls.sort_by_key(|(call, _)| !call.is_write);
+            let writes = calls.partition_point(|(call, _)| call.is_write);
+            plan_page(now, &mut calls[writes..], context.random);
             return calls.sort_by_key(|(call, _)| (!call.is_large(), !call.is_write));
         };
         for (call, token) in context.calls.split_off(first_call) {

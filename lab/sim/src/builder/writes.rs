@@ -12,6 +12,7 @@ use oncue_store::gate::{self, Gate, Notice, Sample, Sign, Want};
 use oncue_store::wire::Addressed;
 use oncue_store::{
     Answer, Attempt, Change, Hints, Refusal, Reply, Step, Value, Write, Writer, decode, encode,
+    failover,
 };
 use rand::Rng;
 use zerocopy::IntoBytes;
@@ -196,11 +197,8 @@ impl Builder {
 
         let Client { routes, writers, positions, .. } = self.client(client, context);
         let servers = context.world.placement.replicas(shard.shard());
-        let after = |rank: usize| {
-            let mut others = (1..REPLICAS).map(|step| (rank + step) % REPLICAS);
-            let present = others.find(|&other| !routes.is_away(servers[other], context.now()));
-            if stays { rank } else { present.unwrap_or((rank + 1) % REPLICAS) }
-        };
+        let is_away = |rank: usize| routes.is_away(servers[rank], context.now());
+        let after = |rank| if stays { rank } else { failover::next_rank(rank, REPLICAS, is_away) };
         let writer = &mut writers.get_mut(&shard_id).expect("it made the call").writer;
         writer.handle_answer_choosing(answer, after);
         positions[shard_id as usize] = writer.progress().seen().max(positions[shard_id as usize]);

@@ -10,7 +10,7 @@ use oncue_sched::tuning::{IDLE_SCAN_EVERY, TAKE_OVER_AFTER};
 use oncue_sched::{Lanes, Queue, Scheduler, lanes_in};
 
 use super::turns::{Core, Step};
-use super::work::Task;
+use super::work::{Task, Work};
 use super::{Host, Process};
 use crate::NEVER;
 use crate::hardware::Clock;
@@ -139,6 +139,11 @@ impl Lanes for View<'_> {
         action: impl FnOnce(&mut Queue<Task>) -> Option<T>,
     ) -> Option<T> {
         if self.shared_at(queue) == Time::NEVER { None } else { self.edit(queue, action) }
+    }
+
+    fn push(&mut self, now: Time, queue: usize, work: Work) -> Result<(), Work> {
+        self.edit(queue, |queue| queue.push(now, work));
+        Ok(())
     }
 
     /// Real cores also visit a left lane while it has nothing for them, and each visit puts off the

@@ -10,7 +10,7 @@ pub(super) mod thread;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use arc_swap::{ArcSwap, ArcSwapOption};
+use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use oncue_store::View;
 use oncue_store::copy::may_answer;
 use oncue_store::wire::Get;
@@ -47,6 +47,15 @@ pub(super) struct Shown {
     readable_until_ns: AtomicU64,
 }
 
+/// Where the copies' views are published. That a view is there does not mean that it may be read.
+pub(super) struct Views(Guard<Arc<FxHashMap<u64, Arc<Shown>>>>);
+
+impl Views {
+    pub(super) fn of(&self, shard_id: u64) -> Option<&ArcSwapOption<View>> {
+        self.0.get(&shard_id).map(|copy| &copy.view)
+    }
+}
+
 fn has_any(map: &ShardMap) -> bool {
     map.caches.iter().any(CacheEntry::has_read_copies)
 }
@@ -71,6 +80,10 @@ impl Copies {
     #[inline]
     pub(super) fn with_shard<T>(&self, id: u64, work: impl FnOnce(Option<&Shown>) -> T) -> T {
         work(self.shown.load().get(&id).map(Arc::as_ref))
+    }
+
+    pub(super) fn views(&self) -> Views {
+        Views(self.shown.load())
     }
 
     /// Takes a later map, ahead of [`follow_map`].

@@ -6,12 +6,15 @@ use std::io::{BufReader, Read, Seek};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use oncue::{Client, Config, Outcome};
-use oncue_cache::{Cache, Change, Reply, Retry, Session, ShardMap, Value, Write, shard_of};
+use oncue_cache::{
+    Cache, CacheEntry, Change, Reply, Retry, Session, ShardMap, Value, Write, shard_of,
+};
 use oncue_fleet::MapSource;
+use oncue_fleet::steward::Survey;
 use pollster::block_on;
 
 use super::archive::{self, Frame, Saved};
@@ -30,6 +33,8 @@ const HAS_KEYS: &str = "has keys; add --replace to delete them all, or use --int
 const NEEDS_ADMIN: &str =
     "no key was changed, since a restore flushes its cache, and only `admin` may flush it";
 const WRITE_TIME: Duration = Duration::from_secs(2);
+const ALLOWANCE_WAIT: Duration = Duration::from_secs(10);
+const ALLOWANCE_POLL: Duration = Duration::from_millis(50);
 const OPEN_WRITES_MAX: usize = 4096;
 const OPEN_BYTES_MAX: u64 = 8 << 20;
 /// Writing a key costs the servers about as much as saving this many bytes.
@@ -156,12 +161,16 @@ impl Restore<'_> {
         total
     }
 
-    fn check(&self, map: &ShardMap) -> Result<()> {
+    fn needs(&self) -> Needs<'_> {
         let needs = self.targets.iter().flat_map(|Target { name, spread, cache, .. }| {
             let need = |shard| spread.get(&shard).map_or(0, |it| it.memory_bytes);
             (0..cache.shard_count()).map(move |shard| ((name.as_str(), shard), need(shard)))
         });
-        let (needs, replaces) = (Needs(needs.collect()), self.arguments.replace);
+        Needs(needs.collect())
+    }
+
+    fn check(&self, map: &ShardMap) -> Result<()> {
+        let (needs, replaces) = (self.needs(), self.arguments.replace);
         for Target { name, old_quota_mib, .. } in &self.targets {
             check_target(map, &self.client, (name, &needs), *old_quota_mib, replaces)
                 .context(UNCHANGED)?;
@@ -214,10 +223,25 @@ impl Restore<'_> {
         self.targets.iter().try_for_each(|it| flush_after(delay, &it.session))
     }
 
+    /// A server takes a moment to give its volatile replicas what deleted durable keys had. If it
+    /// never does, the count of the restored keys tells.
+    fn await_allowances(&self, map: &ShardMap) {
+        let (needs, started) = (self.needs(), Instant::now());
+        let has_volatile =
+            self.targets.iter().any(|it| map.cache(&it.name).is_ok_and(CacheEntry::is_volatile));
+        while has_volatile
+            && started.elapsed() < ALLOWANCE_WAIT
+            && !needs.are_allowed(map, &Survey::take(&self.client, map))
+        {
+            std::thread::sleep(ALLOWANCE_POLL);
+        }
+    }
+
     fn write(&self, map: &ShardMap, shards_of: impl Fn(&str) -> usize) -> Result<Amount> {
         if self.arguments.replace {
             self.flush_all(Duration::ZERO).context(INCOMPLETE)?;
         }
+        self.await_allowances(map);
         let session_of = |scan| {
             let name = self.scans.get(&scan)?;
             self.targets.iter().find(|it| it.saved_name == *name).map(|it| &it.session)
@@ -297,8 +321,9 @@ fn check_target(
         check_known(map, &survey, cache)?;
     }
     survey.measure_disks(&client.with_timeout(CALL_TIME), map.servers.iter());
-    needs
-        .check_memory(&survey, cache, old_quota_mib, || granted_excess_bytes(map, client, cache))?;
+    needs.check_memory((map, &survey), cache, old_quota_mib, || {
+        granted_excess_bytes(map, client, cache)
+    })?;
     if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map) }
 }
 

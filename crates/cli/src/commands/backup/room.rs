@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
 use oncue::Client;
-use oncue_cache::{CacheEntry, ReplicaStatus, ServerState, ShardMap, admin};
+use oncue_cache::{CacheEntry, ReplicaStatus, ServerState, ShardMap, admin, ceiling_bytes};
 use oncue_fleet::steward::{Footprint, Survey};
 use pollster::block_on;
 
@@ -56,6 +56,10 @@ pub(super) fn granted_excess_bytes(map: &ShardMap, client: &Client, cache: &Cach
     BTreeSet::from_iter(cache.shards.iter().flatten()).into_iter().map(granted).min().unwrap_or(0)
 }
 
+fn quota_bytes(map: &ShardMap, replica: &ReplicaStatus) -> u64 {
+    map.cache(&replica.cache).map_or(u64::MAX, CacheEntry::shard_quota_bytes)
+}
+
 /// By cache and shard, the memory that the restored keys take. Caches share their servers.
 pub(super) struct Needs<'a>(pub(super) BTreeMap<(&'a str, usize), u64>);
 
@@ -64,9 +68,20 @@ impl Needs<'_> {
         self.0.get(&(replica.cache.as_str(), replica.shard)).copied()
     }
 
+    /// What its server must allow a volatile replica, for that to evict no restored key.
+    fn allowance_bytes(&self, map: &ShardMap, replica: &ReplicaStatus) -> u64 {
+        self.of(replica).unwrap_or(0).min(quota_bytes(map, replica))
+    }
+
+    /// Whether the servers allow the volatile replicas that much by now.
+    pub(super) fn are_allowed(&self, map: &ShardMap, survey: &Survey) -> bool {
+        let mut volatile = survey.servers.values().flatten().filter(|it| it.is_volatile);
+        volatile.all(|it| it.quota_bytes.is_none_or(|now| self.allowance_bytes(map, it) <= now))
+    }
+
     pub(super) fn check_memory(
         &self,
-        survey: &Survey,
+        (map, survey): (&ShardMap, &Survey),
         cache: &CacheEntry,
         old_quota_mib: Option<NonZeroU32>,
         granted_excess_bytes: impl Fn() -> u64,
@@ -82,19 +97,22 @@ impl Needs<'_> {
             cache.quota_mib.is_none_or(suffices),
             "{name} needs up to {needed_mib} MiB; raise its quota with `oncue cache quota`"
         );
-        let part =
-            cache.quota_mib.map_or(u64::MAX, |mib| (u64::from(mib.get()) << 20) / shards as u64);
         let granted_bytes = LazyCell::new(granted_excess_bytes);
         for (server, capacity) in &survey.capacities {
             let held = survey.servers[server].iter();
             let durable = held.clone().filter(|it| !it.is_volatile);
+            // The check of a durable cache judges the same sum, and knows what excess is granted.
+            let is_judged_elsewhere =
+                cache.is_volatile() && durable.clone().any(|it| self.of(it).is_some());
             let mut bytes: u64 = durable.map(|it| self.of(it).unwrap_or(it.memory_bytes)).sum();
-            for replica in held.filter(|it| it.is_volatile) {
-                let need = self.of(replica).unwrap_or(0);
-                bytes += need;
+            let volatile = held.filter(|it| it.is_volatile);
+            // Their present allowances go by the durable keys that are about to be replaced.
+            let quotas = volatile.clone().map(|it| quota_bytes(map, it)).collect();
+            let ceiling = ceiling_bytes(capacity.memory_limit_bytes, bytes, quotas);
+            for replica in volatile {
+                bytes += self.of(replica).unwrap_or(0);
                 ensure!(
-                    replica.cache != name
-                        || replica.quota_bytes.is_none_or(|it| need.min(part) <= it),
+                    replica.cache != name || self.allowance_bytes(map, replica) <= ceiling,
                     "{server} would evict keys of {name}; raise its memory limit, or add servers"
                 );
             }
@@ -102,7 +120,7 @@ impl Needs<'_> {
             let excess_bytes = bytes.saturating_sub(capacity.memory_limit_bytes);
             let excess_bytes_max = || u64::min(*granted_bytes, capacity.memory_limit_bytes / 8);
             ensure!(
-                excess_bytes == 0 || excess_bytes <= excess_bytes_max(),
+                excess_bytes == 0 || is_judged_elsewhere || excess_bytes <= excess_bytes_max(),
                 "{server} would need up to {} MiB; raise its memory limit, or add servers",
                 bytes.div_ceil(1 << 20)
             );

@@ -5,6 +5,7 @@ mod copies;
 pub(super) mod found;
 mod progress;
 mod read_copies;
+mod remarks;
 mod status;
 mod upgrade;
 mod use_etcd;

@@ -1,6 +1,6 @@
 //! `oncue cluster status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use oncue::{Config, Silence};
 use oncue_cache::{CacheEntry, ServerEntry, ServerState, ShardMap};
 use oncue_fleet::steward::{self, Survey};
 
+use super::remarks::{self, Remark};
 use crate::flags::{self, MapFlag};
 use crate::{node, output, silences};
 
@@ -103,14 +104,16 @@ fn describe_shards(map: &ShardMap, survey: &Survey, lines: &mut Vec<String>) -> 
         if lacks_replicas {
             lines.push(format!("{} {TOO_FEW_REPLICAS}", cache.name));
         }
+        let mut all = Vec::new();
         for shard in 0..cache.shards.len() {
             let (ready, remarks) = examine(map, survey, cache, shard);
             (count, short) = (
                 count + 1,
                 short + usize::from(lacks_replicas || ready < cache.shards[shard].len()),
             );
-            lines.extend(remarks.iter().map(|it| format!("{}/{shard} {it}", cache.name)));
+            all.extend(remarks.into_iter().map(|it| (shard, it)));
         }
+        lines.extend(remarks::describe(&cache.name, &all));
     }
     lines.push(format!("{} of {count} shards have all their replicas ready", count - short));
     short
@@ -188,12 +191,12 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
 }
 
 /// How many of a shard's replicas are ready, and whatever about it is unusual.
-fn examine(
+fn examine<'a>(
     map: &ShardMap,
-    survey: &Survey,
+    survey: &'a Survey,
     cache: &CacheEntry,
     shard: usize,
-) -> (usize, Vec<String>) {
+) -> (usize, Vec<Remark<'a>>) {
     let (servers, entry) = (&cache.shards[shard], cache.moves.get(&shard));
     let name = |server: usize| &map.servers[server].name;
     let replica = |server: usize| survey.replica(name(server), &cache.name, shard);
@@ -207,21 +210,25 @@ fn examine(
             None => "that server has not taken it up".into(),
         };
         let (from, to) = (name(servers[entry.rank]), name(entry.to));
-        remarks.push(format!("moves from {from} to {to}: {stage}"));
+        remarks.push(Remark::new(format!("moves from {from} to {to}: {stage}")));
     }
     if ready < servers.len() {
-        remarks.push(format!("has {ready} of {} replicas ready", servers.len()));
+        remarks.push(Remark::new(format!("has {ready} of {} replicas ready", servers.len())));
     }
-    let mut reasons = BTreeMap::<_, Vec<_>>::new();
-    for replica in servers.iter().filter_map(|&it| replica(it)).filter(|it| !it.ready) {
-        replica.problem.iter().for_each(|it| reasons.entry(it).or_default().push(&*replica.server));
+    let mut reasons = BTreeMap::<_, BTreeSet<_>>::new();
+    for replica in servers.iter().filter_map(|&it| replica(it)) {
+        // One that is ready may still refuse writes, as at a memory limit.
+        let what = if replica.ready { "is hindered on" } else { "is not served by" };
+        if let Some(why) = replica.problem.as_deref() {
+            reasons.entry((what, why)).or_default().insert(&*replica.server);
+        }
     }
-    let explain =
-        |(why, names): (_, Vec<_>)| format!("is not served by {}: {why}", names.join(" and "));
+    let explain = |((what, why), names)| Remark::of_servers(what, names, why);
     remarks.extend(reasons.into_iter().map(explain));
     let clashes = |rank| steward::clashes(map, servers[rank], servers[..rank].iter().copied());
     if (0..servers.len()).any(|rank| clashes(rank) > 0) {
-        remarks.push("has two replicas in one failure domain; add a server in another".into());
+        remarks
+            .push(Remark::new("has two replicas in one failure domain; add a server in another"));
     }
     (ready, remarks)
 }

@@ -16,6 +16,8 @@ const HISTORY_MAX: usize = 20;
 /// Only the busiest are shown, to leave room for the servers.
 const METHOD_ROWS_MAX: usize = 12;
 const TEXT_COLUMNS: u16 = 130;
+/// That of the longest IPv6 address, with its port.
+const NAME_WIDTH_MAX: usize = 47;
 
 /// Each column's heading and width. A narrow terminal loses the last ones.
 const SERVICE_COLUMNS: [(&str, u16); 12] = [
@@ -101,19 +103,27 @@ impl View {
         Widget::render(table("Methods ".into(), &METHOD_COLUMNS, rows, area), middle, buffer);
 
         let title = "Servers (↑↓ select, q quit) ".into();
-        let servers = table(title, &SERVER_COLUMNS, self.servers.iter().map(server_row), area);
+        let mut columns = SERVER_COLUMNS;
+        columns[0].1 += self.extra_name_width();
+        let servers = table(title, &columns, self.servers.iter().map(server_row), area);
         let servers = servers.row_highlight_style(Style::new().reversed());
         StatefulWidget::render(servers, bottom, buffer, &mut self.selection);
     }
 
     pub(super) fn into_text(mut self) -> String {
         let rows = self.refusals.len() + self.method_rows() + self.servers.len();
-        let area = Rect::new(0, 0, TEXT_COLUMNS, rows as u16 + 8);
+        let area = Rect::new(0, 0, TEXT_COLUMNS + self.extra_name_width(), rows as u16 + 8);
         let mut buffer = Buffer::empty(area);
         self.draw(area, &mut buffer);
-        let lines = buffer.content.chunks(TEXT_COLUMNS.into());
+        let lines = buffer.content.chunks(area.width.into());
         let text = lines.map(|cells| cells.iter().map(|cell| cell.symbol()).collect::<String>());
         text.map(|line| line.trim_end().to_owned() + "\n").collect()
+    }
+
+    /// What the first column lacks for the longest name, and the mark of a server that is unwell.
+    fn extra_name_width(&self) -> u16 {
+        let longest = self.servers.iter().map(|it| it.name.len()).max().unwrap_or(0);
+        (longest.min(NAME_WIDTH_MAX) as u16 + 2).saturating_sub(SERVER_COLUMNS[0].1)
     }
 
     /// It is that of all servers, so that the list below stays put as the selection moves.

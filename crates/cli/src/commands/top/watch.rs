@@ -41,22 +41,29 @@ impl Watch {
             .zip(servers)
             .map(|(answer, (address, last))| match answer {
                 Ok(snapshot) => {
-                    let server = describe(last.as_ref(), &snapshot);
+                    let server = describe(*address, last.as_ref(), &snapshot);
                     *last = Some(snapshot);
                     server
                 }
-                Err(state) => {
-                    let name = last
-                        .as_ref()
-                        .map_or_else(|| address.to_string(), |it| it.report.name.clone());
-                    Server { name, state, is_well: false, rates: None }
-                }
+                Err(state) => Server {
+                    name: name(*address, last.as_ref()),
+                    state,
+                    is_well: false,
+                    rates: None,
+                },
             })
             .collect()
     }
 }
 
-fn describe(before: Option<&Snapshot>, now: &Snapshot) -> Server {
+/// A process without a name reports its UDP address, which for a gateway the kernel chose. The
+/// operator knows it by the address at which it is watched.
+fn name(address: SocketAddr, snapshot: Option<&Snapshot>) -> String {
+    let name = snapshot.map(|it| &it.report.name).filter(|it| it.parse::<SocketAddr>().is_err());
+    name.map_or_else(|| address.to_string(), String::clone)
+}
+
+fn describe(address: SocketAddr, before: Option<&Snapshot>, now: &Snapshot) -> Server {
     let troubled = now.replicas.iter().find_map(|it| Some((it, it.problem.as_ref()?)));
     let problem = match troubled {
         _ if now.report.is_draining => Some("draining".into()),
@@ -65,7 +72,7 @@ fn describe(before: Option<&Snapshot>, now: &Snapshot) -> Server {
     };
     let (is_well, state) = (problem.is_none(), problem.unwrap_or("ready".into()));
     let rates = before.and_then(|before| HostRates::between(before, now));
-    Server { name: now.report.name.clone(), state, is_well, rates }
+    Server { name: name(address, Some(now)), state, is_well, rates }
 }
 
 fn read_all(addresses: &[SocketAddr]) -> Vec<Result<Snapshot, String>> {

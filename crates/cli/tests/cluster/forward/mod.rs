@@ -261,6 +261,7 @@ fn mistakes_in_the_flags_say_what_to_do() {
         ("", "--forward"),
         ("--forward a.B=127.0.0.1:1", "--slots"),
         ("--forward a.B=127.0.0.1:1 --slots 0", "--slots"),
+        ("--forward a.B=127.0.0.1:1 --slots 1 --streams-max 0", "--streams-max"),
         ("--forward a.B=localhost --slots 1", "write such as feed.Rank="),
         ("--forward a.B=127.0.0.1:1,127.0.0.1:1 --slots 1", "a port of its own"),
         ("--forward a.B=127.0.0.1:1 --slots 1 --names x --shards 2/2", "numbered from 0"),

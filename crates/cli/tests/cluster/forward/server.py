@@ -46,7 +46,12 @@ def obey(note, context):
 
 
 def chat(notes, context):
-    yield Note(value=b" ".join(obey(note, context).value for note in notes))
+    said = [obey(note, context).value for note in notes]
+    if said and said[0].startswith(b"upload"):
+        # The loop may have ended for a cancellation, which this read then raises.
+        next(notes, None)
+        os.write(ran, b"saved " + said[0] + b"\n")
+    yield Note(value=b" ".join(said))
 
 
 def follow(note, context):

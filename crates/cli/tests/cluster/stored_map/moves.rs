@@ -131,7 +131,6 @@ fn an_interrupted_move_back_is_finished_by_its_repetition_and_by_no_other() {
 }
 
 #[test]
-#[ignore = "known bug: a-new-quota-bars-a-move-back"]
 fn the_map_moves_back_after_a_change_of_a_quota() {
     let Some((etcd, map)) = begin(4) else { return };
     let (path, quota) = (etcd.copy(&map, &etcd.url).0, 64.try_into().ok());

@@ -66,3 +66,33 @@ fn three_servers_of_which_one_is_gone_do_not_come_to_need_the_one_that_is_added(
     fleet.run_with_quorum(60, false);
     assert_eq!((fleet.held_by("s2"), fleet.state("s5")), (0, &ServerState::Active));
 }
+
+/// `s2` is given up under the rules for three, so at first only its replicas make it count.
+#[test]
+fn a_server_that_was_gone_before_the_fourth_was_filled_goes_on_counting() {
+    let mut fleet = Fleet::new(4, 4);
+    fleet.down.insert("s2".into());
+    edits::drain(&mut fleet.map, "s3").unwrap();
+    fleet.run_with_quorum(REPAIR_SECONDS + 10, false);
+    assert_eq!(*fleet.state("s2"), ServerState::Gone);
+    // It answers and is not well yet, when the fourth has been added again and filled.
+    fleet.down.clear();
+    fleet.unready.insert("s2".into(), 0);
+    fleet.map.set_state(3, ServerState::Active);
+    fleet.run_with_quorum(60, true);
+    fleet.unready.clear();
+    fleet.run_with_quorum(60, true);
+    assert_eq!(*fleet.state("s2"), ServerState::Active);
+}
+
+#[test]
+fn a_server_that_was_gone_before_the_format_was_raised_goes_on_counting() {
+    let mut fleet = Fleet::new(4, 4);
+    (fleet.map.format, fleet.are_fills_slow) = (Some(12), true);
+    fleet.down.insert("s2".into());
+    fleet.run_with_quorum(REPAIR_SECONDS + 10, false);
+    assert_eq!(*fleet.state("s2"), ServerState::Gone);
+    (fleet.map.format, fleet.are_fills_slow) = (Some(13), false);
+    fleet.run_with_quorum(60, true);
+    assert_eq!(fleet.held_by("s2"), 0);
+}

@@ -5,7 +5,7 @@
 
 mod search;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use oncue_sched::STREAM_METHODS;
@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use self::search::Search;
 use super::{Alarm, Client, Shard};
-use crate::stream::{BUDGET, Caller, Errand, Flow, Miss, Open, Parcel, Pipe, Purpose};
+use crate::stream::{BUDGET, Caller, Errand, Flow, Miss, Open, Parcel, Pipe, Purpose, Token};
 use crate::{
     Buffer, ByteReceiver, ByteSender, ErrorKind, Loss, Outcome, RawMethod, Receiver, Refusal,
     Sender, Sink, StreamError, StreamMethod, Time,
@@ -71,16 +71,16 @@ impl Client {
         // The stream keeps its own deadline, and its last call comes after that.
         let client =
             Self { deadline: Time::NEVER, may_hedge: false, may_retry: false, ..self.clone() };
+        let caller = Caller::new(self.deadline, Flow::new(&BUDGET));
         let calling = Arc::new(Calling {
-            caller: Mutex::new(Caller::new(self.deadline, Flow::new(&BUDGET))),
+            state: Mutex::new(State { caller, host: None, search: None }),
             alarm: Alarm::new(self),
             // One span stands for the stream.
             client: Self { trace: None, ..client.clone() },
-            host: OnceLock::new(),
             push,
             pull,
         });
-        calling.step(|caller, now| caller.on_time(now));
+        calling.step(|it, now| it.caller.on_time(now));
         let request = Open { method: method.into(), head, is_read, ..Open::default() };
         Search::start(Arc::clone(&calling), client, shard, (open, request), self.deadline);
         (ByteSender::new(Arc::clone(&calling) as _), ByteReceiver::new(calling))
@@ -88,51 +88,67 @@ impl Client {
 }
 
 struct Calling {
-    caller: Mutex<Caller>,
+    state: Mutex<State>,
     alarm: Alarm,
     client: Client,
-    /// The one that has given the stream a place.
-    host: OnceLock<Shard>,
     push: RawMethod,
     pull: RawMethod,
 }
 
+struct State {
+    caller: Caller,
+    /// The last that has given the stream a place.
+    host: Option<Shard>,
+    /// What has found that host, for as long as its handler's decline would need another.
+    search: Option<Box<Search>>,
+}
+
 impl Calling {
-    fn step(self: &Arc<Self>, change: impl FnOnce(&mut Caller, Time)) {
-        let mut caller = self.caller.lock();
+    fn step(self: &Arc<Self>, change: impl FnOnce(&mut State, Time)) {
+        let mut state = self.state.lock();
         let now = crate::now();
-        change(&mut caller, now);
+        change(&mut state, now);
+        let State { caller, host, search } = &mut *state;
         let errands: SmallVec<[_; 2]> = std::iter::from_fn(|| caller.poll_errand(now)).collect();
+        let host = host.as_ref().filter(|_| !errands.is_empty()).cloned();
+        let (has_host, may_move) = (caller.has_host(), caller.may_move());
+        let search = search.take_if(|_| !has_host || !may_move);
         let next_time = caller.flow.stopped().is_none().then(|| caller.next_time(now));
         let wakers = caller.flow.take_wakers();
-        drop(caller);
-        errands.into_iter().for_each(|errand| self.run(errand));
+        drop(state);
+        for errand in errands {
+            self.run(host.as_ref().expect("a stream makes no call until it has a host"), errand);
+        }
         wakers.for_each(|it| it.wake());
         match next_time {
             None => self.alarm.stop(),
             Some(at) if self.alarm.ring_by(at, || Arc::new(Ring(Arc::clone(self)))) => {}
-            Some(_) if self.host.get().is_some() => self.stop(StreamError::Lost(Loss::Stopping)),
+            Some(_) if has_host => self.stop(StreamError::Lost(Loss::Stopping)),
             Some(_) => self.stop(StreamError::Busy(Refusal::Stopped)),
+        }
+        if let Some(search) = search.filter(|_| may_move) {
+            search.on_refusal(StreamError::Busy(Refusal::Declined));
         }
     }
 
     fn stop(self: &Arc<Self>, why: StreamError) {
-        self.step(|caller, _| caller.flow.stop(why));
+        self.step(|it, _| it.caller.flow.stop(why));
     }
 
-    fn run(self: &Arc<Self>, Errand { purpose, parcel, timeout, is_urgent }: Errand) {
+    fn run(self: &Arc<Self>, host: &Shard, errand: Errand) {
+        let Errand { token, purpose, parcel, timeout, is_urgent } = errand;
         let priority = if is_urgent { Some(u8::MAX) } else { self.client.priority };
         let client = Client { timeout: Some(timeout), priority, ..self.client.clone() };
         // A pull may wait, so what the transport learns of its times must not count for the others.
         let method = if matches!(purpose, Purpose::Pull(_)) { self.pull } else { self.push };
-        let host = self.host.get().expect("a stream makes no call until it has a host");
-        client.start(host, method, parcel.encode(), Arc::new(Sent(Arc::clone(self), purpose)), 0);
+        let sent = Arc::new(Sent(Arc::clone(self), (token, purpose)));
+        client.start(host, method, parcel.encode(), sent, 0);
     }
 }
 
 impl Pipe for Calling {
     fn visit(self: Arc<Self>, visit: &mut dyn FnMut(&mut Flow)) {
-        self.step(|caller, _| visit(&mut caller.flow));
+        self.step(|it, _| visit(&mut it.caller.flow));
     }
 
     fn is_caller(&self) -> bool {
@@ -141,7 +157,7 @@ impl Pipe for Calling {
 }
 
 /// A push or a pull that is on its way.
-struct Sent(Arc<Calling>, Purpose);
+struct Sent(Arc<Calling>, (Token, Purpose));
 
 impl Sink for Sent {
     fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
@@ -156,7 +172,7 @@ impl Sink for Sent {
             Outcome::Busy(Refusal::Stopped) => Err(lost(Loss::Stopping)),
             Outcome::Busy(_) | Outcome::Timeout => Err(Miss::Passing),
         };
-        self.0.step(|caller, now| caller.on_end(now, self.1, end));
+        self.0.step(|it, now| it.caller.on_end(now, self.1, end));
     }
 }
 
@@ -165,7 +181,7 @@ struct Ring(Arc<Calling>);
 impl Sink for Ring {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
         if self.0.alarm.has_rung(token, &outcome) {
-            self.0.step(|caller, now| caller.on_time(now));
+            self.0.step(|it, now| it.caller.on_time(now));
         }
     }
 }

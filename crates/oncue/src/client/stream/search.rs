@@ -2,6 +2,7 @@
 //!
 //! A call does not say which replica has answered it, so each is asked by itself. To ask starts
 //! nothing, and so a replica that is silent can be left for another even if the stream writes.
+//! The search goes on if the chosen replica's handler declines.
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -81,7 +82,7 @@ impl Search {
     }
 
     fn ask(self) {
-        if self.calling.caller.lock().flow.stopped().is_some() {
+        if self.calling.state.lock().caller.flow.stopped().is_some() {
             return;
         }
         let (now, (method, request)) = (crate::now(), &self.open);
@@ -100,8 +101,10 @@ impl Search {
         let refusal = match outcome {
             Outcome::Response(Ok(body)) => match Opened::decode(&body[..]) {
                 Ok(Opened { token: Some(token) }) => {
-                    self.calling.host.get_or_init(|| replica);
-                    return self.calling.step(|caller, now| caller.on_opened(now, token));
+                    return Arc::clone(&self.calling).step(|state, now| {
+                        state.caller.on_opened(now, token, self.started_at + PATIENCE);
+                        (state.host, state.search) = (Some(replica), Some(Box::new(self)));
+                    });
                 }
                 Ok(Opened { token: None }) => StreamError::TooMany,
                 Err(_) => StreamError::Lost(Loss::Garbled),
@@ -118,6 +121,10 @@ impl Search {
             Outcome::Busy(why) => StreamError::Busy(why),
             Outcome::Timeout => StreamError::Busy(Refusal::Unreachable),
         };
+        self.on_refusal(refusal);
+    }
+
+    pub(super) fn on_refusal(mut self, refusal: StreamError) {
         self.was_late |=
             matches!(refusal, StreamError::Busy(Refusal::Unreachable | Refusal::Deadline));
         // Another service may have taken one replica's address.

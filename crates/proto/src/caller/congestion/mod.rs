@@ -117,6 +117,8 @@ impl<T> Caller<T> {
     pub(super) fn measure(&mut self, now: Time, key: usize, report: Report) {
         if let Some(sample) = self.sessions.measure(now, key, report) {
             let round_trip = sample.saturating_sub(self.backlog.wait(now));
+            let Session { origin, route, .. } = &self.sessions[key];
+            route.note_lateness(now, self.judge.mark(round_trip, &origin.norm));
             let (delay, signs) = (&mut self.sessions[key].delay, &mut self.watch.signs);
             let queue = delay.add(now, round_trip);
             // A sender that stalls between its clock and its send makes one long sample.

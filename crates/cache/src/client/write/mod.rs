@@ -1,5 +1,7 @@
 //! One session's writes to one shard: a [`Writer`], put on the transport.
 
+mod sending;
+
 use std::borrow::Cow;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -7,23 +9,21 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
-use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
-use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
-use oncue_store::wire::{Addressed, PART_BYTES_MAX, Place};
+use oncue::{CallError, ErrorKind, Outcome, Time};
+use oncue_store::gate::{Notice, Verdict, Want};
 use oncue_store::{
-    Answer, Attempt, Ending, Heard, NextCall, PAUSE, RETRY_TIME, Reading, Refusal, Retry, Step,
-    Timing, Writer, WriterSet,
+    Answer, Attempt, Ending, PAUSE, RETRY_TIME, Refusal, Retry, Step, Timing, Writer, WriterSet,
 };
 use oncue_sync::plain::Mutex;
-use zerocopy::{FromBytes, IntoBytes};
 
+use self::sending::Sending;
 use super::gates::{ServerGate, Waiter};
 use super::pause;
 use super::routes::Routes;
 use super::strangers::Strangers;
 use super::writers::Writers;
 use crate::unique::unique;
-use crate::wire::{call_error, join};
+use crate::wire::call_error;
 use crate::{Reply, Write};
 
 /// The message of the error that ends a [patient](Retry::Patiently) write which has not run, once a
@@ -115,21 +115,6 @@ struct Decision {
     /// Which writer of the set has decided, and which others must now.
     number: usize,
     stirred: Vec<usize>,
-}
-
-/// An attempt, which holds a place at its server's gate.
-struct Sending {
-    /// Its writer's, in the set.
-    number: usize,
-    gate: Arc<ServerGate>,
-    rank: usize,
-    deadline: Time,
-    spare: Duration,
-    sent_at: oncue_store::Time,
-    size_time: Duration,
-    places: u16,
-    writes: usize,
-    is_out_of_touch: bool,
 }
 
 impl Drop for ShardWriter {
@@ -406,117 +391,6 @@ impl ShardWriter {
             Verdict::Refuse { .. } => self.last_refusal.store(oncue::Refusal::Overloaded),
         }
     }
-
-    fn send(self: &Arc<Self>, sending: Sending, request: Vec<u8>) {
-        let (latest, mut others) = self.routes.seen(self.shard).owed();
-        others.retain(|other| other.get() != latest.get());
-        match others[..] {
-            [] => self.send_checked(sending, request, [latest, Place::default()]),
-            [other] => self.send_checked(sending, request, [latest, other]),
-            _ => self.check_tokens(sending, request),
-        }
-    }
-
-    /// A write has room for two places, so the replica first vouches for them all, as for a read.
-    fn check_tokens(self: &Arc<Self>, sending: Sending, request: Vec<u8>) {
-        let Sending { rank, deadline, .. } = sending;
-        let (header, others) = self.routes.read_header(self.shard, deadline, &Reading::default());
-        if others.is_empty() {
-            // Another call has had them checked since.
-            return self.send_checked(sending, request, [header.seen, Place::default()]);
-        }
-        let check = (self.routes.cache.methods.get, join(&[header.as_bytes(), others.as_bytes()]));
-        let this = Arc::clone(self);
-        self.routes.attempt((self.shard, rank), check, deadline, move |outcome| {
-            let input = match outcome {
-                Outcome::Response(Ok(bytes)) => match this.routes.hear(&Reading::default(), &bytes)
-                {
-                    Some((_, Heard::Again(NextCall { vouched: [_, ..], reading, .. }))) => {
-                        return match reading.vouched() {
-                            Some(it) => this.send_checked(sending, request, [it, Place::default()]),
-                            None => this.send(sending, request),
-                        };
-                    }
-                    _ => Input::Undelivered(oncue::Refusal::Declined),
-                },
-                Outcome::Response(Err(error)) => Input::Error(error),
-                Outcome::Busy(why) => Input::Undelivered(why),
-                Outcome::Timeout => Input::Undelivered(oncue::Refusal::Unreachable),
-            };
-            this.finish(sending, input);
-        });
-    }
-
-    fn send_checked(self: &Arc<Self>, sending: Sending, request: Vec<u8>, seen: [Place; 2]) {
-        if request.len() <= PART_BYTES_MAX {
-            let header = self.routes.header(self.shard, seen, 0, (sending.places, sending.spare));
-            return self.send_write(sending, join(&[header.as_bytes(), &request]));
-        }
-        let staged = unique::<u64>() | 1;
-        let header = self.routes.header(self.shard, seen, staged, (sending.places, sending.spare));
-        let (start, end) = request.split_at(PART_BYTES_MAX);
-        let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
-        let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
-        let Sending { rank, deadline, .. } = sending;
-        self.routes.attempt((self.shard, rank), (stage, end), deadline, move |outcome| {
-            let input = match outcome {
-                Outcome::Response(Ok(_)) => return this.send_write(sending, start),
-                Outcome::Response(Err(error)) => Input::Error(error),
-                Outcome::Busy(why) => Input::Undelivered(why),
-                Outcome::Timeout => Input::Undelivered(oncue::Refusal::Unreachable),
-            };
-            this.finish(sending, input);
-        });
-    }
-
-    fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
-        let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
-        let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
-        let Sending { rank, deadline, .. } = sending;
-        let replica = (self.shard, rank);
-        let unanswered = sending.is_out_of_touch.then(|| self.routes.expect_prompt_answer(replica));
-        self.routes.attempt(replica, (write, payload), deadline, move |outcome| {
-            drop(unanswered);
-            let input = match outcome {
-                Outcome::Response(Ok(bytes)) => {
-                    let answer = this.routes.place(this.shard).read_answer(&bytes);
-                    if let Answer::Done(..) = answer {
-                        this.routes.seen(this.shard).confirm(&header.seen);
-                    }
-                    Input::Answer(answer, Some(Notice::split_from(&bytes).1))
-                }
-                Outcome::Response(Err(error)) if !may_follow_a_run(&error) => Input::Error(error),
-                Outcome::Busy(why) => Input::Undelivered(why),
-                Outcome::Response(Err(_)) | Outcome::Timeout => {
-                    Input::Answer(Answer::Unknown, None)
-                }
-            };
-            this.finish(sending, input);
-        });
-    }
-
-    fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
-        let Sending { number, gate, rank, sent_at, size_time, .. } = sending;
-        let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
-        match &input {
-            Input::Error(error) if self.strangers.passes_over(error, rank, replicas) => {
-                input = Input::Undelivered(oncue::Refusal::Declined);
-            }
-            Input::Answer(_, Some(_)) => self.strangers.forget(),
-            _ => {}
-        }
-        let deadline = oncue_store::Time::from_nanos(sending.deadline.as_nanos()) - sending.spare;
-        let sign = sign_of(&input).map(|sign| sign.if_by(deadline, crate::now()));
-        let sample = sign.map(|sign| Sample { sign, sent_at, size_time, timeout });
-        gate.leave_weighed((self.shard, sending.writes), sample);
-        self.handle(
-            number,
-            match input {
-                Input::Answer(_, None) if gate.excuses_silence(sent_at) => Input::Overdue,
-                input => input,
-            },
-        );
-    }
 }
 
 /// What a writer makes of the transport's refusal. One for load says nothing of who leads.
@@ -526,25 +400,6 @@ pub(super) fn as_if_by_replica(why: oncue::Refusal) -> Refusal {
         oncue::Refusal::Overloaded | oncue::Refusal::CallerOverloaded => Refusal::Overloaded,
         _ => Refusal::NotLeader(None),
     }
-}
-
-/// What the end of an attempt says of the queues on its way, if anything.
-fn sign_of(input: &Input) -> Option<Sign> {
-    match input {
-        Input::Answer(answer, Some(notice)) => Some(Sign::of(answer, *notice)),
-        Input::Answer(_, None) | Input::Undelivered(oncue::Refusal::Unreachable) => {
-            Some(Sign::Silence)
-        }
-        Input::Undelivered(why) if as_if_by_replica(*why) != Refusal::NotLeader(None) => {
-            Some(Sign::Unstarted)
-        }
-        _ => None,
-    }
-}
-
-/// A server that has no room for a response sends an error in its place.
-fn may_follow_a_run(error: &CallError) -> bool {
-    matches!(error.kind, ErrorKind::Panicked | ErrorKind::TooLarge)
 }
 
 fn lasting_refusal(error: &CallError) -> Refusal {
@@ -567,106 +422,4 @@ fn refusal_of(answer: &Answer) -> oncue::Refusal {
 }
 
 #[cfg(test)]
-mod tests {
-    use futures_lite::future::{block_on, poll_once};
-    use oncue::{Config, Host, Service};
-    use oncue_store::{Progress, WriteRequest, decode, encode};
-
-    use super::*;
-    use crate::wire::Methods;
-    use crate::{Cache, Change, Edit, ServerEntry, ShardMap};
-
-    /// Leaves a writer at its gate, for a write whose time is over by `now`. Its only other write
-    /// is a patient one, which a full shard has refused and which rests until long after.
-    fn wait_at_the_gate_in_vain(writer: &mut Writer<Option<Caller>>, now: oncue_store::Time) {
-        let patient = Write::set("patient", "v");
-        writer.push_with(patient, now + RETRY_TIME, Retry::Patiently, None);
-        assert!(matches!(writer.poll(now + RETRY_TIME / 2), Step::Send(_)));
-        writer.handle_answer(Answer::Refused(Refusal::NoRoom));
-        writer.push(Write::set("prompt", "v"), now, None);
-        assert!(matches!(writer.poll_through(now / 2, |_, _, _| None), Step::Wait));
-    }
-
-    #[test]
-    fn a_write_whose_response_is_replaced_by_an_error_runs_once() {
-        let (methods, ran) = (Methods::of("test"), Arc::new(Mutex::new(Vec::new())));
-        let sequences = Arc::clone(&ran);
-        let service = Service::new(methods.service).handle(methods.write, move |_, payload| {
-            let request: WriteRequest = decode(&payload[size_of::<Addressed>()..]).unwrap();
-            let mut answer = Answer::Refused(Refusal::Expired { time_ms: 1 });
-            if !request.writes.is_empty() {
-                sequences.lock().push(request.sequence);
-                answer = Answer::Done(vec![Reply::Deleted], Progress::default());
-            }
-            let mut response = encode(&answer);
-            Notice::default().add_to(&mut response);
-            if sequences.lock().len() == 1 {
-                response.resize(oncue::MESSAGE_BYTES_MAX + 1, 0);
-            }
-            Ok(response[..].into())
-        });
-        let config =
-            Config { core_wait_max: RETRY_TIME / 3, ..Config::new(([127, 0, 0, 1], 0).into()) };
-        let server = Host::bind(config.clone()).unwrap().service(service).start().unwrap();
-        let caller = Host::bind(config).unwrap().start().unwrap();
-        let map = ShardMap::spread(vec![ServerEntry::new("s0", server.address())], &["test"], 1);
-        let session = Cache::new(&map, "test").unwrap().session(caller.client()).shared_sibling();
-        let outcome = block_on(session.write_retrying(0, Write::delete("k"), Retry::Patiently));
-        ran.lock().dedup();
-        assert_eq!((outcome, ran.lock().len()), (Outcome::Response(Ok(Reply::Deleted)), 1));
-    }
-
-    #[test]
-    fn a_claim_that_will_not_be_released_has_its_outcome_by_its_deadline() {
-        // Keeps the probe from being answered until both writes wait.
-        static GATHERING: Mutex<()> = Mutex::new(());
-        let methods = Methods::of("test");
-        let service = Service::new(methods.service).handle(methods.write, move |_, payload| {
-            let request: WriteRequest = decode(&payload[size_of::<Addressed>()..]).unwrap();
-            drop(GATHERING.lock());
-            let mut response = encode(&match request.writes.len() {
-                2 => Answer::Done(vec![Reply::Stored { cas: 1 }; 2], Progress::default()),
-                _ => Answer::Refused(Refusal::Expired { time_ms: 1 }),
-            });
-            Notice::default().add_to(&mut response);
-            Ok(response[..].into())
-        });
-        let config =
-            Config { core_wait_max: RETRY_TIME / 3, ..Config::new(([127, 0, 0, 1], 0).into()) };
-        let server = Host::bind(config.clone()).unwrap().service(service).start().unwrap();
-        let caller = Host::bind(config).unwrap().start().unwrap();
-        let map = ShardMap::spread(vec![ServerEntry::new("s0", server.address())], &["test"], 1);
-        let deadline = oncue::now() + Duration::from_secs(3);
-        let cache = Cache::new(&map, "test").unwrap();
-        let session = cache.session(caller.client()).with_deadline(deadline);
-
-        // The thread that has both replies is held up as it hands over the first.
-        let (go_on, hold) = std::sync::mpsc::channel::<()>();
-        let both = GATHERING.lock();
-        session.start_write(0, Write::set("other", "v"), move |_| _ = hold.recv());
-        let lease = Write::new("k", Change::edit(None, Edit::Lease(None)));
-        let claim = session.write_retrying(0, lease, Retry::OrRelease);
-        drop(both);
-        std::thread::sleep(deadline - oncue::now() + PAUSE);
-        let outcome = block_on(poll_once(claim));
-        drop(go_on);
-        assert_eq!(outcome, Some(Outcome::Response(Ok(Reply::Stored { cas: 1 }))));
-    }
-
-    #[test]
-    fn a_writer_that_pauses_gives_back_the_place_that_it_was_just_given() {
-        let host = Host::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap().start().unwrap();
-        let map = ShardMap::spread(vec![ServerEntry::new("s0", host.address())], &["test"], 1);
-        let routes = Routes::new(Cache::new(&map, "test").unwrap(), host.client());
-        let (writer, gate) =
-            (ShardWriters::shared(1).of(&routes, 0).into_owned(), routes.gate(0, 0));
-        wait_at_the_gate_in_vain(writer.writers.lock().writer(0), crate::now());
-
-        let (deadline, (timeout, size_time)) = (oncue_store::Time::MAX, Default::default());
-        let want = Want { shard: 0, deadline, timeout, crowd: 0, size_time };
-        let enter = || gate.enter(|| Box::new(|_, gate| gate.leave(0, None)), want, false);
-        let last_place = std::iter::from_fn(enter).last().unwrap();
-        writer.take_verdict(0, last_place, &gate);
-        assert!(matches!(enter(), Some(Verdict::Go { .. })), "the place was kept");
-    }
-}
+mod tests;

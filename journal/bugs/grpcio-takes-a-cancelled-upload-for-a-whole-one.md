@@ -1,0 +1,39 @@
+# grpcio takes a cancelled upload for a whole one
+
+The fault is grpcio's. It was thought to be more frequent behind oncue, and is not.
+
+**How it showed.** A Python handler's loop over its requests ended with no error, and `is_active()` was true, for 20 of 60 cancelled uploads through a gateway and a host. Called directly, it did so for 3 of 60.
+
+**Who found it.** A model that tested streams on real processes.
+
+**What the host sends.** For 90 uploads that were cancelled or late, a mock server saw the message's `DATA`, and then `RST_STREAM` with `CANCEL`. It never saw `END_STREAM`.
+
+**Cause.** When a stream is reset while the handler waits for a message, gRPC's C core completes two operations: the read, with no message, and the call, as cancelled. grpcio's polling thread takes those one at a time.
+
+| the history | the handler sees |
+|---|---|
+| the read ends, the call is marked as cancelled, the handler wakes | `RpcError` |
+| the read ends, **the handler wakes**, the call is marked as cancelled | the end of its requests |
+
+So the outcome depends on which thread next gets the interpreter's lock.
+
+**Measured.** Each way of cancelling took its turn, 300 times, at one server on a loaded machine. The upload had one message, which the handler had read. Each cell counts those that looked whole.
+
+| the caller | grpcio 1.51.1 | 1.51.1 on one CPU | 1.86.1 |
+|---|---|---|---|
+| grpcio, directly | 144 | 124 | 177 |
+| **grpcio, through a gateway and a host** | **114** | **100** | **160** |
+| a bare socket: `RST_STREAM` with `CANCEL` | 171 | 96 | 151 |
+| with `INTERNAL_ERROR` | 175 | 99 | 186 |
+| after half a message | 188 | 116 | 167 |
+| after a length that is too large | 186 | 114 | 149 |
+| after a message with an invalid flag | 198 | 124 | 172 |
+| it closes the connection | 109 | 126 | 128 |
+
+The first test ran its callers one after the other, 30 uploads at a time. Run again, its cancellations gave 26 of 120 directly, and 25 of 120 through oncue. Its deadlines had given 27 of 60 directly, and 20 through oncue. So the first gap most likely came from how the threads were scheduled just then.
+
+**What a host could do.** Nothing that was found. The last five rows were tries at making the read fail, and none did.
+
+**What a handler can do.** A second read after the loop raised `RpcError` for every one of the 4,627 uploads of these runs that had looked whole, and for none of 900 that were whole. By then the polling thread has taken the call's end. grpcio does not promise that order.
+
+**Test.** `a_server_that_reads_once_more_saves_no_upload_that_is_cancelled_late_or_lost`.

@@ -1,0 +1,28 @@
+//! What read copies do to servers that are far smaller than the workloads'.
+
+use std::time::Duration;
+
+use oncue_bench::workload::Workload;
+use oncue_sim::{Hardware, Options, measure};
+
+/// The share of calls answered, on 32 servers of two cores behind a software tunnel.
+fn answered(copies: u8) -> f64 {
+    let mut workload: Workload = include_str!("../../../workloads/peak.toml").parse().unwrap();
+    (workload.copies, workload.fleet.cores) = (Some(copies), 2);
+    workload.services.iter_mut().for_each(|it| it.guaranteed_cores /= 8.0);
+    workload.pages_per_server_per_second = 25.0;
+    workload.set_seconds(1.0);
+    let hardware = Hardware { send_ns: 100_000, receive_ns: 50_000, ..Hardware::default() };
+    let round_trip = Some(Duration::from_millis(2));
+    let options = Options { servers: Some(32), hardware, round_trip, ..Options::default() };
+    let report = measure(&workload, &options, &mut |_| {}).unwrap();
+    assert_eq!(report.calls.wrong, 0, "{report}");
+    report.calls.responses as f64 / report.calls.offered as f64
+}
+
+#[test]
+#[ignore = "known bug: copies-overload-small-servers"]
+fn read_copies_do_not_overload_small_servers_that_carry_the_load_without_them() {
+    let [few, many] = [3, 16].map(answered);
+    assert!(few > 0.99 && many > 0.99, "{few} with three copies, and {many} with 16");
+}
