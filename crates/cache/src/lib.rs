@@ -54,7 +54,7 @@ pub use client::{
 pub use error::Error;
 pub use format::{act_as_next_release, newest_format};
 pub use map::{
-    COPIES_MAX, CacheEntry, Class, CopyLayout, EtcdEntry, MapChange, MoveEntry, Replicas,
+    Addenda, COPIES_MAX, CacheEntry, Class, CopyLayout, EtcdEntry, MapChange, MoveEntry, Replicas,
     RosterEntry, ServerEntry, ServerState, ShardMap, ShardTable, SparseShardTable,
 };
 pub use oncue_store::copy::CopyState;

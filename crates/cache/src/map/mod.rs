@@ -1,5 +1,6 @@
 //! Which servers hold which shards.
 
+mod addenda;
 mod cache;
 mod change;
 mod check;
@@ -22,6 +23,7 @@ use oncue_store::encode;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::addenda::Addenda;
 pub use self::cache::{CacheEntry, Class, Replicas};
 pub use self::change::MapChange;
 pub use self::copies::{COPIES_MAX, CopyLayout};
@@ -68,6 +70,9 @@ pub struct ShardMap {
     /// is.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub cells: BTreeMap<usize, String>,
+    /// What a file has in comments. Leave it as it is.
+    #[serde(default, skip_serializing_if = "Addenda::is_empty")]
+    pub addenda: Addenda,
     /// The servers.
     pub servers: Vec<ServerEntry>,
     /// The caches.
@@ -100,6 +105,7 @@ impl ShardMap {
             repair_after_seconds: None,
             etcd: None,
             cells: BTreeMap::new(),
+            addenda: Addenda::default(),
             servers,
             caches,
             is_stripped: false,
@@ -121,14 +127,16 @@ impl ShardMap {
         if let Some(field) = ignored.pop().filter(|_| map.format() <= newest_format()) {
             return Err(not_a_map(format!("unknown field `{field}`; correct it or remove it")));
         }
+        map.addenda = Addenda::from_comments(text).map_err(not_a_map)?;
         map.check().map(|()| map)
     }
 
     /// Checks it, and writes it as TOML.
     pub fn to_toml(&self) -> Result<String, Error> {
         self.check()?;
-        let text = toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(self.mark() + &text)
+        let text = toml::to_string(&Self { addenda: Addenda::default(), ..self.clone() });
+        let text = text.map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(self.mark() + &self.addenda.to_comments() + &text)
     }
 
     /// Reads and checks a TOML file.

@@ -105,6 +105,12 @@ impl ServerEntry {
         xxh3_64(self.name.as_bytes()) as u32
     }
 
+    /// Whether an operator has drained or replaced it. Only that, or its removal, ends a wait for
+    /// what it knows. A server that repair has given up may only be cut off.
+    pub fn is_released(&self) -> bool {
+        self.state.is_vacating()
+    }
+
     /// Whether shards may be put on it.
     pub fn takes_replicas(&self) -> bool {
         self.state.takes_shards() && !self.recorder_only

@@ -1,9 +1,12 @@
 //! Which servers watch over the others.
 
+use std::collections::BTreeSet;
+
 use oncue_store::{LARGE_CLUSTER, REPLICAS_MAX, Roster, WarrantNeed, encode, warrant_quorum};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ServerEntry, ServerState, ShardMap};
+use crate::unique::unique;
 
 const STEWARDS: usize = 3;
 /// So that every shard has three that do not hold it.
@@ -82,13 +85,39 @@ impl ShardMap {
         }
     }
 
-    /// A hash of who the recorders are, if a warrant takes half of them.
+    /// The servers that no operator has [released](ServerEntry::is_released).
+    pub fn unreleased(&self) -> impl Iterator<Item = &ServerEntry> {
+        self.servers.iter().filter(|it| !it.is_released())
+    }
+
+    /// Whether so many servers count that a warrant takes half of the recorders.
+    pub fn is_large(&self) -> bool {
+        self.has_format_13() && self.counted().nth(LARGE_CLUSTER - 1).is_some()
+    }
+
+    /// A hash of who the recorders are, and of whether the cluster [is large](Self::is_large). Its
+    /// [stamp](Self::stamp_panel) keeps it from ever coming back. There is none before format 13.
+    pub fn stamped_panel(&self) -> Option<u64> {
+        self.unstamped_panel().map(|it| xxh3_64(&encode(&(it, self.addenda.panel_stamp))))
+    }
+
+    /// The [panel](Self::stamped_panel), if a warrant takes half of the recorders.
     pub(crate) fn panel(&self) -> Option<u64> {
-        (self.has_format_13() && self.counted().count() >= LARGE_CLUSTER).then(|| {
-            let mut ids = Vec::from_iter(self.recorders().iter().map(|&it| self.servers[it].id()));
-            ids.sort_unstable();
-            xxh3_64(&encode(&ids))
-        })
+        self.stamped_panel().filter(|_| self.is_large())
+    }
+
+    /// Draws a new stamp if the panel differs from that of the map `before`. Otherwise a recorder
+    /// that returns would be believed for the time in which it was none. Every edit ends with this.
+    pub fn stamp_panel(&mut self, before: &Self) {
+        if self.unstamped_panel() != before.unstamped_panel() {
+            // TOML has no larger numbers.
+            self.addenda.panel_stamp = Some(unique::<u64>() >> 1);
+        }
+    }
+
+    fn unstamped_panel(&self) -> Option<(Vec<u32>, bool)> {
+        let ids = || self.recorders().into_iter().map(|it| self.servers[it].id());
+        self.has_format_13().then(|| (Vec::from_iter(BTreeSet::from_iter(ids())), self.is_large()))
     }
 
     /// The servers that act as stewards: the first that hold shards, in different domains if there
@@ -182,6 +211,22 @@ mod tests {
         map.format = Some(12);
         assert_eq!((map.recorders(), map.warrantors()(&roster).1), (vec![0, 8, 16, 1, 2, 3], 1));
         assert_eq!(map.warrant_need(), WarrantNeed::AfterPauses);
+    }
+
+    #[test]
+    fn a_panel_changes_only_with_the_recorders_and_never_comes_back() {
+        let mut map = racks(3, 3);
+        let mut panels = vec![map.stamped_panel()];
+        for (server, state) in
+            [(8, ServerState::Gone), (1, ServerState::Gone), (1, ServerState::Active)]
+        {
+            let before = map.clone();
+            map.set_state(server, state);
+            map.stamp_panel(&before);
+            panels.push(map.stamped_panel());
+        }
+        assert_eq!(map.recorders(), racks(3, 3).recorders());
+        assert!(panels[0] == panels[1] && panels[1..].iter().all_unique());
     }
 
     #[test]

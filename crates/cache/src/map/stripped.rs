@@ -4,7 +4,7 @@
 //! without the fields that it does not know, and their absence looks like an operator's choice. So
 //! a whole file has one more line, which such a client drops with the rest.
 
-use super::{CacheEntry, ServerEntry, ShardMap};
+use super::{Addenda, CacheEntry, ServerEntry, ShardMap};
 
 /// The key of that line.
 pub(super) const MARK: &str = "has_fields_of_format";
@@ -18,10 +18,19 @@ impl ShardMap {
 
     /// Whether this is just what an earlier release makes of `whole`, with no edit besides.
     pub fn is_stripped_copy_of(&self, whole: &Self) -> bool {
-        self.is_stripped
-            && !whole.is_stripped
+        let without_addenda =
+            || Self { addenda: Addenda::default(), is_stripped: self.is_stripped, ..whole.clone() };
+        !whole.is_stripped
             && self.version == whole.version
-            && (*self == whole.stripped() || *self == Self { is_stripped: true, ..whole.clone() })
+            && match self.is_stripped {
+                true => [
+                    whole.stripped(),
+                    without_addenda(),
+                    Self { is_stripped: true, ..whole.clone() },
+                ]
+                .contains(self),
+                false => !whole.addenda.is_empty() && *self == without_addenda(),
+            }
     }
 
     /// It names the fields that stay, so a new field of a server or a cache needs no code here.
@@ -52,6 +61,7 @@ impl ShardMap {
             caches: whole.caches.into_iter().map(cache).collect(),
             is_stripped: true,
             cells: Default::default(),
+            addenda: Addenda::default(),
         }
     }
 }

@@ -379,6 +379,7 @@ fn changed(
         // The cells are read from the tables, so those must be sound.
         after.check()?;
         after.record_cells();
+        after.stamp_panel(before);
         after.version += 1;
     }
     Ok(after)
