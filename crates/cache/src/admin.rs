@@ -11,8 +11,8 @@ use oncue_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::server::records::Tenure;
 use crate::server::roll_call;
+use crate::server::tenure::Tenure;
 use crate::wire::{
     BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, READ_COPIES,
     RESERVE, RESTORE_EXCESS, SET_ASIDE, SLOW_DISK, STATUS, WARRANT, WARRANTORS, call_error,
@@ -367,10 +367,12 @@ pub async fn compare(
 
 /// How far a server knows a shard to have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ShardRecord {
-    pub(crate) latest: Latest,
+#[doc(hidden)]
+pub struct ShardRecord {
+    /// Its roster and epoch.
+    pub latest: Latest,
     /// The last entry that it has recorded, if it is outside the shard.
-    pub(crate) committed: Option<Checkpoint>,
+    pub committed: Option<Checkpoint>,
 }
 
 impl From<Latest> for ShardRecord {
@@ -403,9 +405,12 @@ pub(crate) struct Exchanged {
     /// The ids of the caller's shards of which it may have missed or forgotten a new epoch. It is
     /// never `None`, but `0d5881fc` sends and expects the tag of an `Option`.
     pub(crate) unsure_of: Option<Vec<u64>>,
-    /// For a roll call, what a recorder of a large cluster has recorded of the caller's shards.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// For a roll call, a recorder's handovers of the caller's shards.
+    #[serde(default)]
     pub(crate) tenure: Option<Tenure>,
+    /// With a report, the panel that the maps in use and on disk both had before it was made.
+    #[serde(default)]
+    pub(crate) panel: Option<u64>,
 }
 
 /// [`compare`], with the entries that stewards record too.

@@ -94,12 +94,21 @@ impl<'a> AllReplicas<'a> {
 }
 
 /// Even the map in etcd may be from a backup, so all who could know of a later move must answer.
+pub(crate) fn silent_active<'a>(
+    map: &'a ShardMap,
+    survey: &Survey,
+) -> impl Iterator<Item = &'a String> {
+    let active = map.servers.iter().filter(|it| it.state.takes_shards());
+    active.map(|it| &it.name).filter(|name| !survey.hears(name))
+}
+
+/// Before a log is given up, so must those that repair has given up. Such a server may run beside a
+/// cut-off pair, and give it warrants by an old map.
 pub(crate) fn silent_witnesses<'a>(
     map: &'a ShardMap,
     survey: &Survey,
 ) -> impl Iterator<Item = &'a String> {
-    let witnesses = map.servers.iter().filter(|it| it.state.takes_shards());
-    witnesses.map(|it| &it.name).filter(|name| !survey.hears(name))
+    map.unreleased().map(|it| &it.name).filter(|name| !survey.hears(name))
 }
 
 /// The shards whose replicas all answer and all are empty, and the silent servers that may have
@@ -108,7 +117,7 @@ pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String
     let (mut choices, mut awaited) = (Vec::new(), Vec::new());
     let replicas = AllReplicas::new(survey);
     // They are awaited from the first empty shard on.
-    let mut witnesses = silent_witnesses(map, survey).cloned().fuse();
+    let mut witnesses = silent_active(map, survey).cloned().fuse();
     for cache in &map.caches {
         for (shard, servers) in cache.shards.iter().enumerate() {
             let in_map = (cache.epoch(shard), map.roster(cache, shard));
@@ -173,8 +182,8 @@ pub fn choose(
     let (heard, silent) = members(map, survey, (cache, shard), roster);
     if let Some(witness) = silent_witnesses(map, survey).find(|name| !silent.contains(name)) {
         return decline(format!(
-            "may have moved to {witness}, which is silent; start that, or if it is dead for good, \
-             run `oncue cluster drain {witness} --no-wait`"
+            "may have moved to {witness}, or be served on its word, and {witness} is silent; start \
+             that, or if it is off for good, run `oncue cluster drain {witness} --no-wait`"
         ));
     }
     let Some(chosen) = heard.iter().find(|it| it.server == server) else {
@@ -624,6 +633,17 @@ mod tests {
             accepted(&[(1, 90), (1, 0), (1, 50)], &["s0", "s2"], false),
             [true, false, true]
         );
+    }
+
+    #[test]
+    fn a_silent_server_holds_up_the_choice_until_an_operator_releases_it() {
+        use oncue_cache::ServerState::{Active, Draining, Gone};
+        for (state, is_awaited) in [(Active, true), (Gone, true), (Draining, false)] {
+            let mut map = map();
+            map.servers[3].state = state;
+            let choice = choose(&map, &survey(&map, &[(0, 0), (0, 0), (1, 50)]), ("a", 0), "s2");
+            assert_eq!(choice.is_err_and(|it| it.to_string().contains("drain s3")), is_awaited);
+        }
     }
 
     #[test]

@@ -38,7 +38,7 @@ pub(crate) fn outwait_warrants(
     let client = &client.with_timeout(CALL_TIME);
     let mut orders = orders(map, shards);
     hand_out(client, map, &orders)?;
-    orders.retain(|(server, _)| server.state.takes_shards());
+    orders.retain(|(server, _)| !server.is_released());
     let mut waits = 0;
     loop {
         sleep(WARRANT_WAIT);
@@ -69,7 +69,8 @@ fn orders<'a>(map: &'a ShardMap, shards: &[(&CacheEntry, usize)]) -> Vec<Order<'
     map.servers.iter().enumerate().map(order).filter(|(_, epochs)| !epochs.is_empty()).collect()
 }
 
-/// Returns once each active server has saved its epochs, with one that did not have them at first.
+/// Returns once each server that no operator has released has saved its epochs, with one that did
+/// not have them at first.
 fn hand_out<'a>(
     client: &Client,
     map: &ShardMap,
@@ -83,7 +84,7 @@ fn hand_out<'a>(
             (order, outcome.into_result().ok())
         });
         for (order @ &(server, _), is_saved) in block_on(call_all(calls.collect(), TOLD_AT_ONCE)) {
-            if is_saved != Some(true) && server.state.takes_shards() {
+            if is_saved != Some(true) && !server.is_released() {
                 pending.push(order);
                 late = late.or(is_saved.map(|_| server));
             }
@@ -106,7 +107,7 @@ fn unfenced(server: &ServerEntry, lack: &str, remedy: &str) -> Error {
 }
 
 /// Before format 13, a recorder learns an epoch only from etcd. One that restarts without etcd goes
-/// by its saved map, so that must have the epoch too.
+/// by its saved map, so that must have the epoch too. Any server may be one by an old map.
 fn await_saved_maps(
     source: &MapSource,
     client: &Client,
@@ -116,11 +117,10 @@ fn await_saved_maps(
     let give_up_at = Instant::now() + READING_TIME;
     // Of the maps that name the epochs.
     let mut digests = BTreeSet::from([map.digest()]);
-    for index in map.recorders() {
-        let server = &map.servers[index];
+    for (index, server) in map.servers.iter().enumerate() {
         let outside = shards.iter().filter(|(cache, shard)| !cache.shards[*shard].contains(&index));
         let outside = Vec::from_iter(outside.copied());
-        if outside.is_empty() || !server.state.takes_shards() {
+        if outside.is_empty() || server.is_released() {
             continue;
         }
         loop {

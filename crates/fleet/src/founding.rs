@@ -69,7 +69,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
         let shards = map.caches.iter().flat_map(|it| (0..it.shards.len()).map(move |at| (it, at)));
         let stages: Vec<_> = shards.map(|shard| (shard, stage(&map, &replicas, shard))).collect();
         if stages.iter().any(|(_, stage)| !matches!(stage, Stage::Founded)) {
-            awaited = epochs::silent_witnesses(&map, &survey).cloned().chain(awaited).collect();
+            awaited = epochs::silent_active(&map, &survey).cloned().chain(awaited).collect();
             awaited.extend(stragglers(&map, &replicas, &stages));
             awaited = Vec::from_iter(BTreeSet::from_iter(awaited));
         }
@@ -88,6 +88,9 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             if lossy.is_empty() {
                 failure = epochs::tell_shards(&map, client, &new).err().or(failure);
             } else {
+                if terms.force {
+                    check_witnesses(&map, &survey)?;
+                }
                 let chosen = Vec::from_iter(lossy.iter().map(|choice| &choice.replica));
                 crate::set_aside::check(client, (&map, &survey), &chosen)?;
                 done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
@@ -240,6 +243,19 @@ fn resume(map: &ShardMap, replicas: &AllReplicas, mut choice: Choice) -> Choice 
         choice.is_lossy = false;
     }
     choice
+}
+
+/// Only the servers that repair has given up can still be silent here.
+fn check_witnesses(map: &ShardMap, survey: &Survey) -> Result<(), Error> {
+    let silent = Vec::from_iter(epochs::silent_witnesses(map, survey).cloned());
+    if silent.is_empty() {
+        return Ok(());
+    }
+    Err(invalid(format!(
+        "no answer from {}, on whose word replicas that are cut off could still serve; start each, \
+         or if it is off for good, run `oncue cluster drain NAME --no-wait`. Nothing was changed",
+        some_of(&silent)
+    )))
 }
 
 /// Returns their names.

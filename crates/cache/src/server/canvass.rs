@@ -45,8 +45,14 @@ impl Question {
         let is_off =
             |&it: &usize| map.servers[it].is_written_off && map.servers[it].state.is_vacating();
         involved.clone().find(is_off)?;
-        let active = (0..map.servers.len()).filter(|&it| map.servers[it].state.takes_shards());
-        let awaited = active.chain(involved).filter(|it| *it != own && !is_off(it)).collect();
+        let others = (0..map.servers.len()).filter(|&it| it != own);
+        let is_active = |&it: &usize| map.servers[it].state.takes_shards();
+        // An overruled pair must not be all that it hears, if repair has given up the rest.
+        let hears_outsider =
+            others.clone().any(|it| is_active(&it) && !cache.shards[shard].contains(&it));
+        let asked =
+            others.filter(|it| is_active(it) || !hears_outsider && !map.servers[*it].is_released());
+        let awaited = asked.chain(involved).filter(|it| *it != own && !is_off(it)).collect();
         Some(Self { latest, is_moving: newcomer.is_some(), awaited })
     }
 
@@ -137,6 +143,7 @@ mod tests {
                 lost_records: Vec::new(),
                 unsure_of: Some(unsure_of.into()),
                 tenure: None,
+                panel: None,
             };
             question.hear(9, 6, &answer);
             !question.awaited.contains(&6)

@@ -11,7 +11,7 @@ use oncue::Failure;
 use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, Withheld};
 
 use super::inbox::Input;
-use super::records::Records;
+use super::records::{Recollection, Records};
 use super::shared::Shared;
 use super::status;
 use crate::admin::{Exchange, Exchanged, ShardRecord, Vouched};
@@ -27,10 +27,13 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let Exchange { shards, receipt, roll_call } = request;
     let roll_call = roll_call.map(|question| question.answer(shared));
     let is_restored = receipt.is_some_and(|it| shared.receipts.lock().shows_restore(it));
+    // Before the entries, which must have all that was saved on the warrants of earlier panels.
+    let panel = receipt.and_then(|_| shared.roll_call.saved_panel(&shared.map.load()));
     let reached = check(shared, &shards, is_restored)?;
-    let has_lost = roll_call.is_some() && shared.has_lost_records.load(Ordering::Acquire);
+    // In this order, so that the news has every record that it is believed to have.
+    let recalled = roll_call.as_ref().map(|_| recall(shared, shards.iter().map(|it| it.0)));
+    let Recollection { lost: lost_records, tenure, .. } = recalled.unwrap_or_default();
     let records = shared.records.load();
-    let lost_records = shards.iter().map(|it| it.0).filter(|&id| has_lost && !records.has(id));
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
         let latest = shared.slot(shared.find(shard_id)?).latest();
         let (_, own) = record_of(shared, &records, (shard_id, latest));
@@ -42,15 +45,29 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let is_unsure = |id: &u64| may_be_old || shared.find(*id).is_none();
     let unsure_of = shards.iter().map(|it| it.0).filter(is_unsure).collect();
     let report = receipt.map(|last| (shared.receipts.lock().issue(last, &reached), reached));
-    let tenure = records.tenure.as_ref().filter(|_| roll_call.is_some());
     Ok(Exchanged {
         news: news.collect(),
         report,
         roll_call: roll_call.map(|answer| answer()),
-        lost_records: lost_records.collect(),
+        lost_records,
         unsure_of: Some(unsure_of),
-        tenure: tenure.map(|it| it.of(shards.iter().map(|it| it.0))),
+        tenure,
+        panel,
     })
+}
+
+/// What this server tells a roll call of these shards.
+pub(super) fn recall(
+    shared: &Shared,
+    shard_ids: impl Iterator<Item = u64> + Clone,
+) -> Recollection {
+    let has_lost = shared.has_lost_records.load(Ordering::Acquire);
+    shared.records.load().recall(shard_ids, has_lost, |id| is_member(shared, id))
+}
+
+/// A newcomer becomes a member before the map says so.
+pub(super) fn is_member(shared: &Shared, shard_id: u64) -> bool {
+    shared.slots.held(shard_id).is_some_and(|slot| status::is_member(&slot))
 }
 
 /// All that this server tells of a shard, of which its map or its replica knows the `latest`.
@@ -60,9 +77,7 @@ pub(super) fn record_of(
     (id, latest): (u64, Latest),
 ) -> (u64, ShardRecord) {
     let latest = shared.vouching.lock().latest(id, latest);
-    // A newcomer becomes a member before the map says so.
-    let is_member = shared.slots.held(id).is_some_and(|slot| status::is_member(&slot));
-    (id, records.of_shard(id, latest, is_member))
+    (id, records.of_shard(id, latest, is_member(shared, id)))
 }
 
 /// Does what [`answer`] does, for a server that asks for warrants.

@@ -34,6 +34,7 @@
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
+//! | `tenure` | when a recorder stands in for those before it |
 //! | `lookout` | asking outsiders whether a pair may go on without its third |
 //! | `unwitnessed` | the record of a small cluster, which keeps it in etcd |
 //! | `verdict`, `lapse` | whether a replica may serve, why not, and since when |
@@ -87,6 +88,7 @@ mod slot;
 mod slots;
 mod spinner;
 mod status;
+pub(crate) mod tenure;
 mod turned_away;
 mod unwitnessed;
 mod usage;

@@ -20,6 +20,7 @@ use super::disk::Disk;
 use super::exchange::{agrees, record_of};
 use super::records::Records;
 use super::shared::Shared;
+use super::tenure::{Handovers, Report, Tenure};
 use crate::admin::{self, Exchange, Exchanged, ShardRecord};
 use crate::{ServerEntry, ShardMap};
 
@@ -29,6 +30,10 @@ pub(super) const ROUND: Duration = Duration::from_millis(800);
 pub(super) const CALL_TIME: Duration = Duration::from_millis(750);
 /// The next round waits for these calls.
 const CATCH_UP_TIME: Duration = Duration::from_millis(200);
+/// A recorder that starts without its records vouches for nothing until it has saved new ones. So
+/// for this long, where a shard may have no other, its rounds and saves come this much more often.
+const HURRY_TIME: Duration = Duration::from_secs(2);
+const HURRY_FACTOR: u32 = 16;
 /// The files are written whole, so large ones are written less often than once a round.
 const SAVED_BYTES_PER_SECOND: f64 = 512e3;
 /// The most shards on which it catches up with the other recorders in one round.
@@ -44,7 +49,8 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     let mut records = Records::clone(&shared.records.load());
     let mut map = shared.map.load_full();
     let mut duty = charges(&map, &shared.name);
-    let mut panel = map.panel();
+    let (mut handovers, began_at) = (Handovers::default(), Instant::now());
+    follow_panel(shared, (&map, &duty), &mut records, &mut handovers);
     let mut former = former_charges(&map, &shared.name, &records);
     // The servers that have answered since this one was drained.
     let mut shown = BTreeSet::new();
@@ -55,7 +61,8 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             (!Arc::ptr_eq(&map, &shared.map.load()), shared.vouching.lock().begin_save().epochs);
         if is_new_map {
             map = shared.map.load_full();
-            (duty, panel, canvass) = (charges(&map, &shared.name), map.panel(), Canvass::default());
+            (duty, canvass) = (charges(&map, &shared.name), Canvass::default());
+            follow_panel(shared, (&map, &duty), &mut records, &mut handovers);
             former = former_charges(&map, &shared.name, &records);
         }
         let is_settled = shared.map_has_handed_epochs.load(Ordering::Acquire) && !is_new_map;
@@ -64,7 +71,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         }
         former.retain(|(server, _)| !shown.contains(&server.id()));
         let is_on_duty = !duty.is_empty();
-        records.follow_panel(panel.filter(|_| is_on_duty));
+        let period = period(shared, began_at);
         let round = if is_on_duty { &duty } else { &former };
         for ((server, shards), count) in round.iter().zip(1..) {
             let shards = shards.iter().map(|&it| record_of(shared, &records, it)).collect();
@@ -72,19 +79,21 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             let (server, request) = (server.clone(), Exchange { shards, receipt, roll_call: None });
             calls.push(async move {
                 let answer = admin::exchange(client, &shared.cluster, &server, &request).await;
-                Some((server.id(), panel, request.shards, answer.into_result().ok()?))
+                Some((server.id(), request.shards, answer.into_result().ok()?))
             });
             // The first look sends the call, and the second finds the answers that came meanwhile.
-            for until in [started_at, started_at + ROUND * count / round.len() as u32] {
+            for until in [started_at, started_at + period * count / round.len() as u32] {
                 rest(shared, until);
                 while let Some(Some(outcome)) = block_on(poll_once(calls.next())) {
-                    let Some((server, panel, asked, Exchanged { news, report, .. })) = outcome
+                    let Some((server, asked, Exchanged { news, report, panel, .. })) = outcome
                     else {
                         continue;
                     };
                     if let Some((receipt, logs)) = report {
                         records.take(server, receipt, &logs);
-                        records.note_tenure(panel, &asked, logs.iter().map(|it| it.0));
+                        let entries = logs.iter().map(|it| it.0).collect();
+                        let report = Report { server, asked: &asked, news: &news, entries, panel };
+                        records.tenure.iter_mut().for_each(|it| handovers.hear(it, &report));
                         note_answer(shared, server, &asked, &news);
                         shown.remove(&server);
                     } else {
@@ -108,8 +117,26 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
                 canvass.make_round(shared, client, (&map, &records));
             }
         }
-        rest(shared, started_at + ROUND);
+        rest(shared, started_at + period);
     }
+}
+
+/// How long a round takes, in a process that began at this time.
+fn period(shared: &Shared, began_at: Instant) -> Duration {
+    let hurries = began_at.elapsed() < HURRY_TIME
+        && shared.is_loss_noted.load(Ordering::Acquire)
+        && shared.map.load().is_short_of_recorders();
+    if hurries { ROUND / HURRY_FACTOR } else { ROUND }
+}
+
+fn follow_panel(
+    shared: &Shared,
+    (map, duty): (&ShardMap, &[Charge]),
+    records: &mut Records,
+    handovers: &mut Handovers,
+) {
+    Tenure::follow(&mut records.tenure, map.stamped_panel().filter(|_| !duty.is_empty()));
+    handovers.follow(map, &shared.name, records.tenure.as_ref());
 }
 
 /// A server must not agree with another's map while that lacks an epoch which it was handed.
@@ -168,9 +195,11 @@ fn catch_up_with_recorders(
 
 /// Blocks until the server stops. It has a thread of its own, so a slow disk delays no round.
 pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
-    let (mut saved, mut pause, mut has_failed) = (shared.records.load_full(), ROUND / 4, false);
+    let (mut saved, mut pause, mut has_failed) =
+        (shared.records.load_full(), Duration::ZERO, false);
+    let began_at = Instant::now();
     while !shared.is_stopping() {
-        rest(shared, Instant::now() + std::mem::replace(&mut pause, ROUND / 4));
+        rest(shared, Instant::now() + std::mem::take(&mut pause).max(period(shared, began_at) / 4));
         // In this order, since a loss ends only after the records that end it are there.
         let has_lost = shared.has_lost_records.load(Ordering::Acquire);
         let (save, has_new_epochs) = {
@@ -196,7 +225,7 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
                 shared.vouching.lock().end_save(save);
                 (saved, has_failed) = (records, false);
                 let share = Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_SECOND);
-                pause = share.clamp(pause, RECORDS_REST_MAX);
+                pause = share.min(RECORDS_REST_MAX);
             }
             Err(error) if !std::mem::replace(&mut has_failed, true) => {
                 tracing::warn!(

@@ -66,8 +66,12 @@ fn servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent() {
 /// Returns once the recorders have had two rounds, and have saved those.
 fn await_records(cluster: &Cluster) {
     await_complete_copies(cluster);
+    await_records_of(cluster, cluster.map.recorders());
+}
+
+fn await_records_of(cluster: &Cluster, recorders: Vec<usize>) {
     let session = cluster.session();
-    for recorder in cluster.map.recorders() {
+    for recorder in recorders {
         let mut seen = BTreeSet::new();
         wait_until("it has saved several records", || {
             (0..8).for_each(|key| _ = write(&session, Write::set(format!("{key}"), "value")));
@@ -280,20 +284,41 @@ fn a_recorder_that_has_lost_its_disk_vouches_for_nothing_even_after_a_restart() 
 
 /// s4 stands for a new server: it is no recorder before the replacement, and has an empty folder.
 #[test]
-#[ignore = "known bug: a-new-recorder-stops-a-shard-after-a-power-cut"]
 fn a_power_cut_while_its_only_recorder_is_replaced_stops_no_shard() {
     let mut cluster = Cluster::new(5, 1);
     cluster.map.servers[4].state = ServerState::Draining;
     cluster.publish();
     cluster.stop(4);
     cluster.empty(4);
-    wait_until("s3 has a record", || cluster.folder(3).join("records").exists());
+    await_records_of(&cluster, vec![3]);
     cluster.map.servers[3].state = ServerState::ReplacedBy("s4".into());
     cluster.map.servers[4].state = ServerState::Active;
     cluster.publish();
     cut_power_and_put_back(&mut cluster, &[]);
-    std::thread::sleep(LONG_ENOUGH);
-    assert!((0..3).all(|server| is_ready(&cluster, server, 0)));
+    await_whole_shards(&cluster, &[]);
+}
+
+#[test]
+fn a_power_cut_before_a_fourth_server_has_first_started_stops_no_shard() {
+    let mut cluster = Cluster::new(4, 1);
+    cluster.stop_all();
+    cluster.empty(3);
+    cluster.map.servers[3].state = ServerState::Filling;
+    cluster.start_stopped();
+    await_whole_shards(&cluster, &[]);
+}
+
+#[test]
+fn old_disks_wait_for_a_recorder_that_repair_has_given_up_and_that_stops_them() {
+    let mut cluster = record_writes(5, 3, &[4]);
+    cluster.stop_all();
+    (0..3).for_each(|server| cluster.put_back(server));
+    cluster.map.servers[3].state = ServerState::Gone;
+    start_all_but(&mut cluster, &[3]);
+    assert_stays_stopped(&cluster, [0, 1, 2], 0);
+    cluster.await_problem(0, "oncue cluster drain s3");
+    cluster.try_start(3).unwrap();
+    cluster.await_problem(0, "the stewards recorded");
 }
 
 /// s3 has lost its disk and has the map as it was first handed out, and the other disks are old.

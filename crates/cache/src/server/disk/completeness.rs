@@ -16,6 +16,12 @@ impl Disk {
         *self.saved_map.lock()
     }
 
+    /// The [panel](ShardMap::stamped_panel) of the copy, unless that is being replaced.
+    pub(in crate::server) fn saved_panel(&self) -> Option<u64> {
+        let kept = self.kept_map.try_lock()?;
+        self.saved_map().digest.and(kept.as_ref()?.stamped_panel())
+    }
+
     /// Puts `map` in the place of the copy.
     pub(super) fn replace_map(&self, map: &ShardMap) -> Result<(), Error> {
         let mut kept = self.kept_map.lock();

@@ -14,7 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder;
 use super::open::Disk;
-use crate::server::records::{Records, Tenure};
+use crate::server::records::Records;
+use crate::server::tenure::Tenure;
 use crate::{Error, ShardMap};
 
 /// They are written in this order, so the first that is sound is the latest. An earlier release

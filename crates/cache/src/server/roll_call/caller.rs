@@ -15,8 +15,9 @@ use super::roll::{CALLS_MAX, Roll};
 use super::{Clearance, Cleared, Examined, Question};
 use crate::admin::{Exchange, Exchanged};
 use crate::server::disk::Disk;
+use crate::server::exchange;
+use crate::server::records::Recollection;
 use crate::server::shared::Shared;
-use crate::server::{exchange, status};
 use crate::{ServerEntry, ShardMap, admin};
 
 const CALL_TIME: Duration = Duration::from_millis(200);
@@ -58,6 +59,9 @@ struct Call {
     is_by_copy: bool,
     map: Arc<ShardMap>,
     digest: u64,
+    panel: Option<u64>,
+    /// The folder's copy has that panel too.
+    is_panel_saved: bool,
     /// The folder has had a copy of one of this call's maps, so what it says of that holds for all.
     is_saved: bool,
     is_complete: bool,
@@ -84,6 +88,8 @@ impl Caller<'_> {
         roll.follow(&self.shared.name, &map, digest);
         Call {
             is_by_copy,
+            panel: map.stamped_panel(),
+            is_panel_saved: false,
             map,
             digest,
             is_saved: false,
@@ -108,7 +114,9 @@ impl Caller<'_> {
             *call = self.begin();
         } else if is_new {
             (call.digest, call.map) = (map.digest_since(&call.map, call.digest), map);
-            // One that is over needs nothing but the digest, however large the map.
+            let panel = call.map.stamped_panel();
+            call.is_panel_saved &= std::mem::replace(&mut call.panel, panel) == panel;
+            // One that is over needs nothing but those two, however large the map.
             if call.cleared != Cleared::All || !call.is_complete {
                 call.roll.follow(&self.shared.name, &call.map, call.digest);
             }
@@ -126,17 +134,19 @@ impl Caller<'_> {
         call.roll.is_complete = saved.is_complete;
         let (map, is_from_etcd) =
             (Arc::clone(&call.map), !call.is_by_copy && call.map.etcd.is_some());
-        let examined = Examined { map, digest: call.digest, saved, is_from_etcd };
+        call.is_panel_saved = call.is_panel_saved || self.disk.saved_panel() == call.panel;
+        let saved_panel = call.panel.filter(|_| call.is_panel_saved);
+        let examined = Examined { map, digest: call.digest, saved, saved_panel, is_from_etcd };
         self.shared.roll_call.examined.store(Some(Arc::new(examined)));
     }
 
     fn advance(&mut self, call: &mut Call) {
         if Instant::now() >= call.next_round_at {
             let pause = self.call_round(call);
-            call.roll.hear_of_own_records(|shard_id| self.lacks_record_of(shard_id));
+            call.roll.hear_of_own_records(self.own_records(&call.roll));
             let is_late = call.cleared != Cleared::default() && call.roll.is_all_in(&call.cleared);
             call.next_round_at = Instant::now() + if is_late { LATE_ROUND_PAUSE } else { pause };
-            *self.shared.roll_call.silent.lock() = call.roll.silent().cloned().collect();
+            *self.shared.roll_call.silent.lock() = call.roll.awaited().cloned().collect();
             *self.shared.roll_call.unrecorded.lock() = call.roll.unrecorded().collect();
             if call.roll.is_unanimous()
                 && let Err(error) = self.mark_complete(call)
@@ -160,11 +170,14 @@ impl Caller<'_> {
         }
     }
 
-    /// A newcomer becomes a member before the map says so, and a member's record does not count.
-    fn lacks_record_of(&self, shard_id: u64) -> bool {
-        let has_lost = self.shared.has_lost_records.load(Ordering::Acquire);
-        has_lost && !self.shared.records.load().has(shard_id)
-            || self.shared.slots.held(shard_id).is_none_or(|slot| status::is_member(&slot))
+    /// A member's record does not count.
+    fn own_records(&self, roll: &Roll) -> Recollection {
+        let mut own = exchange::recall(self.shared, roll.shard_ids());
+        let is_void = |&id: &u64| {
+            self.shared.slots.held(id).is_none() || exchange::is_member(self.shared, id)
+        };
+        own.lost.extend(roll.shard_ids().filter(is_void));
+        own
     }
 
     /// The mark outlasts a restart only with a proof, which a server without replicas would lack.
@@ -201,8 +214,10 @@ impl Caller<'_> {
         for (server, answer) in answers {
             let taken = answer.filter(|it| exchange::take(self.shared, &it.news).is_ok());
             call.roll.hear(server, taken.as_ref().and_then(|it| Some(it.roll_call.as_ref()?.copy)));
-            if let Some(Exchanged { lost_records, tenure, .. }) = taken {
-                call.roll.hear_of_records(server, lost_records, tenure);
+            if let Some(Exchanged { news, lost_records: lost, tenure, .. }) = taken {
+                let kept =
+                    news.iter().filter(|it| it.1.committed.is_some()).map(|it| it.0).collect();
+                call.roll.hear_of_records(server, Recollection { lost, kept, tenure });
             }
         }
         if is_large { LARGE_ROUND_PAUSE } else { Duration::ZERO }

@@ -10,8 +10,9 @@
 //!
 //! A recovery election also waits for each of the shard's recorders, which may be the only one to
 //! know of some writes, and needs one that has not lost its record. Where a warrant takes several,
-//! it may do without one less than that. A start with a proof has lost no write, so it waits for
-//! none.
+//! it may do without one less than that. Former recorders may know more still. So unless a present
+//! one has a [handover](super::tenure), it needs the own answer of every server that no operator has
+//! released. A start with a proof has lost no write, so it waits for none of these.
 //!
 //! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
 //! `answering` the other end.
@@ -19,7 +20,7 @@
 mod answering;
 pub(super) mod caller;
 mod relay;
-mod roll;
+pub(crate) mod roll;
 #[cfg(test)]
 mod tests;
 
@@ -37,8 +38,10 @@ use crate::ShardMap;
 
 /// The shards, by their ids, for which a roll call is over.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Cleared {
+pub enum Cleared {
+    /// These.
     Only(BTreeSet<u64>),
+    /// Even those that the server is given later.
     All,
 }
 
@@ -49,7 +52,8 @@ impl Default for Cleared {
 }
 
 impl Cleared {
-    pub(super) fn contains(&self, shard_id: u64) -> bool {
+    /// Whether it has this one.
+    pub fn contains(&self, shard_id: u64) -> bool {
         match self {
             Self::Only(shards) => shards.contains(&shard_id),
             Self::All => true,
@@ -83,17 +87,20 @@ impl Clearance {
 
 /// What a server says of its copy of the map.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct CopyStatus {
+pub struct CopyStatus {
     /// `None` while one of its replicas knows more, and for a moment after each change.
-    digest: Option<u64>,
-    completeness: Completeness,
+    pub digest: Option<u64>,
+    /// Whether it can speak for the absent.
+    pub completeness: Completeness,
 }
 
 /// The first two are encoded as the `bool` of `0d5881fc`, and the others need format 13.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Completeness {
+pub enum Completeness {
+    /// Some active server may know more.
     #[default]
     Incomplete,
+    /// Every active server was heard to know no more.
     Complete,
     /// It was complete when its machine rebooted, unless that came back with an old disk.
     BeforeReboot,
@@ -119,7 +126,7 @@ pub(crate) struct Answer {
 pub(super) struct RollCall {
     examined: ArcSwapOption<Examined>,
     relay: Mutex<Relay>,
-    /// The active servers that have not answered.
+    /// The servers that are waited for, and have not answered.
     pub(super) silent: Mutex<Vec<String>>,
     /// By shard id, its recorders, if each has lost its record of it.
     pub(super) unrecorded: Mutex<BTreeMap<u64, Vec<String>>>,
@@ -130,6 +137,8 @@ struct Examined {
     map: Arc<ShardMap>,
     digest: u64,
     saved: SavedMap,
+    /// That of the map, if the copy has it too.
+    saved_panel: Option<u64>,
     /// etcd has confirmed the map to this process.
     is_from_etcd: bool,
 }
@@ -144,6 +153,11 @@ impl RollCall {
     pub(super) fn has_complete_copy_within(&self, map: &Arc<ShardMap>) -> bool {
         let is_within = |it: &Examined| Arc::ptr_eq(map, &it.map) || !map.is_behind(&it.map);
         self.examined.load().as_ref().is_some_and(|it| it.saved.is_complete && is_within(it))
+    }
+
+    /// The panel of `map`, which is in use, if this server would come back with it from a power cut.
+    pub(super) fn saved_panel(&self, map: &Arc<ShardMap>) -> Option<u64> {
+        self.examined.load().as_ref().filter(|it| Arc::ptr_eq(map, &it.map))?.saved_panel
     }
 
     /// The digest of the map that this server would come back with from a power cut.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::{Cleared, Completeness, CopyStatus};
-use crate::server::records::Tenure;
+use crate::server::records::Recollection;
 use crate::{ServerEntry, ServerState, ShardMap};
 
 /// The most servers that one round calls, besides the stewards.
@@ -17,11 +17,11 @@ struct Other {
     entry: ServerEntry,
     /// Its records say more than its map, so it is called whatever a steward says of that.
     is_recorder: bool,
+    /// It is being filled, or is an heir, so it may never have recorded anything.
+    is_new: bool,
     seen: Seen,
-    /// The shards whose records it had lost, when it last answered.
-    lost_records: Vec<u64>,
-    /// What it had recorded, likewise.
-    tenure: Option<Tenure>,
+    /// As of its last answer.
+    records: Recollection,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -29,6 +29,8 @@ struct Seen {
     calls: u32,
     /// It has told all that it knows of this server's shards.
     has_answered: bool,
+    /// It has done so itself, with its records, and not through a steward.
+    has_spoken: bool,
     is_complete: bool,
     was_complete: bool,
     /// Its map had no news of any shard at all.
@@ -48,17 +50,22 @@ struct Held {
     quorum: usize,
 }
 
+/// What one start of a server has heard.
 #[derive(Default)]
-pub(super) struct Roll {
+pub struct Roll {
     own_id: u32,
+    /// As for the others.
+    is_new: bool,
     /// This server's own copy of the map is.
-    pub(super) is_complete: bool,
+    pub is_complete: bool,
     others: BTreeMap<u32, Other>,
     stewards: Vec<ServerEntry>,
     recorders: Vec<u32>,
     held: Vec<Held>,
-    /// The held shards for which its own record counts, if it is a recorder of theirs.
-    kept_records: BTreeSet<u64>,
+    /// The members of each durable shard that has an inactive one, and that this server lacks.
+    short_handed: BTreeSet<Vec<u32>>,
+    own_records: Recollection,
+    has_recorder_quorum: bool,
     panel: Option<u64>,
     absences_max: usize,
     believes_rebooted: bool,
@@ -84,22 +91,33 @@ impl Other {
     fn is_silent(&self) -> bool {
         self.is_active() && !self.seen.has_answered
     }
+
+    /// Whether it may have been a recorder, and has not shown its records.
+    fn owes_records(&self) -> bool {
+        !self.entry.is_released() && !self.seen.has_spoken
+    }
 }
 
 impl Roll {
     /// Takes the map in use. An operator ends the wait for a server by draining it.
-    pub(super) fn follow(&mut self, name: &str, map: &ShardMap, digest: u64) {
+    pub fn follow(&mut self, name: &str, map: &ShardMap, digest: u64) {
         self.digests.truncate(DIGESTS_MAX - 1);
         self.digests.push_front(digest);
         let ids = Vec::from_iter(map.servers.iter().map(ServerEntry::id));
         let own = map.server_index(name).ok();
         self.own_id = own.map_or(0, |own| ids[own]);
         self.held.clear();
+        self.short_handed.clear();
         let warrantors = map.warrantors();
         for cache in &map.caches {
             for (shard, members) in cache.shards.iter().enumerate() {
                 let newcomer = cache.moves.get(&shard).map(|entry| entry.to);
-                if own.is_some_and(|own| members.contains(&own) || newcomer == Some(own)) {
+                let is_member = own.is_some_and(|own| members.contains(&own));
+                let is_inactive = |&it: &usize| !map.servers[it].state.takes_shards();
+                if !is_member && !cache.is_volatile() && members.iter().any(is_inactive) {
+                    self.short_handed.insert(members.iter().map(|&server| ids[server]).collect());
+                }
+                if is_member || own.is_some() && newcomer == own {
                     let roster = map.roster(cache, shard);
                     self.held.push(Held {
                         id: map.shard_id(cache, shard),
@@ -114,17 +132,26 @@ impl Roll {
         }
         let recorders = Vec::from_iter(map.recorders().into_iter().map(|server| ids[server]));
         let mut before = std::mem::take(&mut self.others);
+        let heirs = BTreeSet::from_iter(map.servers.iter().filter_map(|it| match &it.state {
+            ServerState::ReplacedBy(heir) => Some(heir),
+            _ => None,
+        }));
+        let is_new =
+            |it: &ServerEntry| it.state == ServerState::Filling || heirs.contains(&it.name);
         let other = |(entry, &id): (&ServerEntry, &u32)| {
-            let before = before.remove(&id).map(|it| (it.seen, it.lost_records, it.tenure));
-            let (seen, lost_records, tenure) = before.unwrap_or_default();
+            let (seen, records) =
+                before.remove(&id).map(|it| (it.seen, it.records)).unwrap_or_default();
+            let is_new = is_new(entry);
             let (entry, is_recorder) = (entry.clone(), recorders.contains(&id));
-            (id, Other { entry, is_recorder, seen, lost_records, tenure })
+            (id, Other { entry, is_recorder, is_new, seen, records })
         };
         self.others =
             map.servers.iter().zip(&ids).filter(|it| it.0.name != name).map(other).collect();
         self.stewards = map.stewards().into_iter().map(|it| map.servers[it].clone()).collect();
         self.recorders = recorders;
-        (self.panel, self.absences_max) = (map.panel(), map.absences_max());
+        (self.panel, self.absences_max) = (map.stamped_panel(), map.absences_max());
+        self.has_recorder_quorum = map.has_recorder_quorum();
+        self.is_new = own.is_some_and(|own| is_new(&map.servers[own]));
         self.believes_rebooted = map.believes_rebooted_servers();
     }
 
@@ -137,6 +164,11 @@ impl Roll {
         self.held.is_empty()
     }
 
+    /// Of the shards that it holds or is being sent.
+    pub(super) fn shard_ids(&self) -> impl Iterator<Item = u64> + Clone {
+        self.held.iter().map(|it| it.id)
+    }
+
     pub(super) fn stewards(&self) -> &[ServerEntry] {
         &self.stewards
     }
@@ -144,16 +176,19 @@ impl Roll {
     /// The servers to call, those that were called least often first. An active one is called again
     /// while it is needed to speak for the silent and cannot, as for a moment after it starts. If
     /// this server `needs_agreement`, each is also called until it has the same map. A recorder is
-    /// called until some recorder has a record of each shard.
-    pub(super) fn pending(&self, needs_agreement: bool) -> Vec<&ServerEntry> {
+    /// called until some recorder has a record of each shard, and while a handover could end a wait.
+    pub fn pending(&self, needs_agreement: bool) -> Vec<&ServerEntry> {
         let is_any_silent = self.silent().next().is_some();
-        let is_any_unrecorded = self.unrecorded().next().is_some();
+        let (is_any_unrecorded, needs_all) = (self.unrecorded().next().is_some(), self.needs_all());
+        let wants_records = is_any_unrecorded || needs_all && self.is_any_record_owed();
         let is_pending = |it: &Other| {
-            let Seen { has_answered, agrees, .. } = it.seen;
-            let falls_short = is_any_silent && !self.can_speak(it.seen)
-                || needs_agreement && !agrees
-                || is_any_unrecorded && it.is_recorder;
-            !has_answered || it.is_active() && falls_short
+            let Seen { has_answered, has_spoken, agrees, .. } = it.seen;
+            let falls_short =
+                is_any_silent && !self.can_speak(it.seen) || wants_records && it.is_recorder;
+            !has_answered
+                || it.is_active() && falls_short
+                || needs_agreement && !agrees && !it.entry.is_released()
+                || (needs_all || it.is_recorder) && !has_spoken
         };
         let mut pending = Vec::from_iter(self.others.iter().filter(|(_, it)| is_pending(it)));
         // Each server begins at its own place, so that all do not call the same few at once.
@@ -163,27 +198,28 @@ impl Roll {
     }
 
     /// Takes the outcome of a call, once the replicas have been given its news.
-    pub(super) fn hear(&mut self, server: u32, answer: Option<CopyStatus>) {
+    pub fn hear(&mut self, server: u32, answer: Option<CopyStatus>) {
         let agrees = answer.is_some_and(|copy| self.agrees_with(copy));
         let Some(Other { seen, .. }) = self.others.get_mut(&server) else { return };
         seen.calls = seen.calls.saturating_add(1);
         seen.has_answered |= answer.is_some();
+        seen.has_spoken |= answer.is_some();
         seen.note_copy(answer.unwrap_or_default(), agrees);
     }
 
     /// Goes with each answer that is [heard](Self::hear).
-    pub(super) fn hear_of_records(&mut self, server: u32, lost: Vec<u64>, tenure: Option<Tenure>) {
-        self.others.entry(server).and_modify(|it| (it.lost_records, it.tenure) = (lost, tenure));
+    pub fn hear_of_records(&mut self, server: u32, records: Recollection) {
+        self.others.entry(server).and_modify(|it| it.records = records);
     }
 
-    /// Takes which of this server's own records are lost or void, since it does not call itself.
-    pub(super) fn hear_of_own_records(&mut self, is_lost: impl Fn(u64) -> bool) {
-        self.kept_records = self.held.iter().map(|it| it.id).filter(|&id| !is_lost(id)).collect();
+    /// Takes this server's own, since it does not call itself. A void record counts as lost.
+    pub fn hear_of_own_records(&mut self, records: Recollection) {
+        self.own_records = records;
     }
 
     /// Takes a steward's word that these servers have had this copy since the roll began. Those
     /// with another map than this server's must be called, since they may have news.
-    pub(super) fn hear_of(&mut self, servers: &[u32], copy: CopyStatus) {
+    pub fn hear_of(&mut self, servers: &[u32], copy: CopyStatus) {
         if !self.agrees_with(copy) {
             return;
         }
@@ -204,13 +240,31 @@ impl Roll {
     }
 
     /// The active servers that have not answered.
-    pub(super) fn silent(&self) -> impl Iterator<Item = &String> {
-        self.others.values().filter(|it| it.is_silent()).map(|it| &it.entry.name)
+    fn silent(&self) -> impl Iterator<Item = &Other> {
+        self.others.values().filter(|it| it.is_silent())
+    }
+
+    /// The names of those, and of any others that were called in vain and are waited for.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = &String> {
+        let needs_all = self.needs_all();
+        let is_awaited = move |it: &&Other| {
+            it.is_silent() || needs_all && it.owes_records() && it.seen.calls > 0
+        };
+        self.others.values().filter(is_awaited).map(|it| &it.entry.name)
     }
 
     /// Whether no active server knows more than the map in use, which makes that complete.
-    pub(super) fn is_unanimous(&self) -> bool {
+    ///
+    /// A complete copy lets a recorder give warrants. But repair may have given up the very replica
+    /// that an operator has trusted since. So the other two must not be all that it hears.
+    pub fn is_unanimous(&self) -> bool {
+        let unreleased = self.others.iter().filter(|(_, it)| !it.entry.is_released());
+        let hears_outsider = |members: &Vec<u32>| {
+            unreleased.clone().any(|(id, it)| it.seen.agrees && !members.contains(id))
+        };
         self.others.values().all(|it| !it.is_active() || it.seen.agrees)
+            && (unreleased.clone().all(|(_, it)| it.seen.agrees)
+                || self.short_handed.iter().all(hears_outsider))
     }
 
     /// The shards that cannot have moved away unheard of, once the roll is this old.
@@ -218,7 +272,7 @@ impl Roll {
     /// It lasts at least `steward_wait`, since servers that the map does not have cannot be asked,
     /// and a steward among them calls within that time. No server is passed over before it has been
     /// called, and has had longer than that.
-    pub(super) fn cleared(&self, age: Duration, steward_wait: Duration) -> Cleared {
+    pub fn cleared(&self, age: Duration, steward_wait: Duration) -> Cleared {
         let mut unheard = self.others.values().filter(|it| !it.seen.has_answered);
         let is_any_expected = unheard.clone().any(|it| it.entry.state != ServerState::Gone);
         let wait = if is_any_expected { steward_wait * 5 / 2 } else { steward_wait };
@@ -269,10 +323,12 @@ impl Roll {
     /// A newcomer must count as the members do, or it would withhold a vote that they wait for.
     pub(super) fn unrecorded(&self) -> impl Iterator<Item = (u64, Vec<String>)> {
         let is_lost = |shard: &&Held| {
-            let has_record = self.is_recorder_of(shard) && self.kept_records.contains(&shard.id);
+            let has_record =
+                self.is_recorder_of(shard) && !self.own_records.lost.contains(&shard.id);
             !shard.is_volatile
                 && !has_record
-                && self.recorders_of(shard).all(|it| it.lost_records.contains(&shard.id))
+                && self.recorders_of(shard).all(|it| it.records.lost.contains(&shard.id))
+                && !self.does_without_new_recorders(shard)
         };
         let named = |shard: &Held| {
             (shard.id, Vec::from_iter(self.recorders_of(shard).map(|it| it.entry.name.clone())))
@@ -280,23 +336,54 @@ impl Roll {
         self.held.iter().filter(is_lost).map(named).filter(|(_, names)| !names.is_empty())
     }
 
+    /// Whether the shard's recorders are all new, and it is as well guarded as before they came:
+    /// by a former recorder that has shown its record, or by the rules for three servers.
+    fn does_without_new_recorders(&self, shard: &Held) -> bool {
+        let outsiders = self.others.iter().filter(|(id, _)| !shard.members.contains(id));
+        let mut records = outsiders.map(|(_, it)| &it.records).chain([&self.own_records]);
+        self.recorders_of(shard).all(|it| it.is_new)
+            && (self.is_new || !self.is_recorder_of(shard))
+            && (!self.has_recorder_quorum || records.any(|it| it.kept.contains(&shard.id)))
+    }
+
+    /// The version of the roster that a recorder last recorded, if it has a handover of the shard.
+    fn handover(&self, records: &Recollection, shard: &Held) -> Option<u32> {
+        records.tenure.as_ref()?.roster_of(self.panel, shard.id)
+    }
+
+    /// Whether no present recorder is known to stand in for the former ones.
+    fn lacks_handover(&self, shard: &Held) -> bool {
+        let own = self.is_recorder_of(shard).then_some(&self.own_records);
+        let mut records = self.recorders_of(shard).map(|it| &it.records).chain(own);
+        !shard.is_volatile && records.all(|it| self.handover(it, shard).is_none())
+    }
+
+    /// Whether some shard still lacks a handover, now that all its recorders have been called.
+    fn needs_all(&self) -> bool {
+        let has_tried = |shard: &Held| self.recorders_of(shard).all(|it| it.seen.calls > 0);
+        self.held.iter().any(|it| self.lacks_handover(it) && has_tried(it))
+    }
+
+    fn is_any_record_owed(&self) -> bool {
+        self.others.values().any(Other::owes_records)
+    }
+
     /// Whether the recorders that have not told it their records could have given a warrant by
     /// themselves. If not, one that has was among those that gave the last.
     fn awaits_recorders(&self, shard: &Held) -> bool {
-        let has_told = |it: &&Other| {
-            let covers = |(tenure, panel): (&Tenure, u64)| {
-                tenure.covers(panel, (shard.id, shard.roster_version))
-            };
-            it.tenure.as_ref().zip(self.panel).is_some_and(covers)
-        };
+        let has_told =
+            |it: &&Other| self.handover(&it.records, shard) == Some(shard.roster_version);
         let untold = self.recorders_of(shard).filter(|it| !has_told(it)).count();
-        self.recorders_of(shard).any(Other::is_silent)
+        self.recorders_of(shard).any(Other::owes_records)
             && untold + usize::from(self.is_recorder_of(shard)) >= shard.quorum
     }
 
     /// Those of the `cleared` shards that may hold a recovery election.
-    pub(super) fn recoverable(&self, cleared: Cleared) -> Cleared {
-        let unheard = self.held.iter().filter(|it| self.awaits_recorders(it));
+    pub fn recoverable(&self, cleared: Cleared) -> Cleared {
+        let is_any_owed = self.is_any_record_owed();
+        let waits =
+            |it: &&Held| self.awaits_recorders(it) || is_any_owed && self.lacks_handover(it);
+        let unheard = self.held.iter().filter(waits);
         let mut waiting = BTreeSet::from_iter(self.unrecorded().map(|it| it.0));
         waiting.extend(unheard.filter(|it| !it.is_volatile).map(|it| it.id));
         if waiting.is_empty() {

@@ -6,7 +6,9 @@ use oncue_store::encode;
 use super::relay::{Relay, Ticket};
 use super::roll::Roll;
 use super::{Cleared, Completeness, CopyStatus};
-use crate::server::records::Records;
+use crate::admin::ShardRecord;
+use crate::server::records::Recollection;
+use crate::server::tenure::{Handovers, Report, Tenure};
 use crate::{MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 
 const WAIT: Duration = Duration::from_secs(2);
@@ -56,19 +58,40 @@ impl Start {
 
     /// These recorders say that they recorded shard 0 while they had that map.
     fn hear_records(&mut self, servers: Range<usize>, map: &ShardMap) {
-        let (cache, mut records) = (&map.caches[0], Records::default());
-        let (id, latest) = (map.shard_id(cache, 0), map.latest(cache, 0));
-        records.follow_panel(map.panel());
-        records.note_tenure(map.panel(), &[(id, latest.into())], [id]);
+        let tenure = handover(map, &[0, 1, 2], map.stamped_panel());
         for server in self.ids(servers) {
-            self.roll.hear_of_records(server, Vec::new(), records.tenure.clone());
+            self.roll
+                .hear_of_records(server, Recollection { tenure: tenure.clone(), ..<_>::default() });
         }
+    }
+
+    fn shard_id(&self) -> u64 {
+        self.map.shard_id(&self.map.caches[0], 0)
     }
 
     fn clears(&self, shard: usize) -> bool {
         let cleared = self.roll.recoverable(self.roll.cleared(LATER, WAIT));
         cleared.contains(self.map.shard_id(&self.map.caches[0], shard))
     }
+}
+
+/// The tenure of s5, once these servers have reported on shard 0 with this panel.
+fn handover(map: &ShardMap, servers: &[usize], panel: Option<u64>) -> Option<Tenure> {
+    let (cache, mut tenure, mut handovers) = (&map.caches[0], None, Handovers::default());
+    let id = map.shard_id(cache, 0);
+    let asked = &[(id, ShardRecord::from(map.latest(cache, 0)))];
+    Tenure::follow(&mut tenure, map.stamped_panel());
+    handovers.follow(map, "s5", tenure.as_ref());
+    for &index in servers {
+        let entries = cache.shards[0].contains(&index).then_some(id).into_iter().collect();
+        let report = Report { server: map.servers[index].id(), asked, news: &[], entries, panel };
+        tenure.iter_mut().for_each(|it| handovers.hear(it, &report));
+    }
+    tenure
+}
+
+fn lost(shard_id: u64) -> Recollection {
+    Recollection { lost: vec![shard_id], ..Recollection::default() }
 }
 
 #[test]
@@ -187,6 +210,90 @@ fn a_recorder_is_passed_over_only_if_the_others_have_recorded_under_this_panel_a
 }
 
 #[test]
+fn a_server_that_is_gone_is_waited_for_until_a_recorder_has_a_handover_or_it_is_drained() {
+    let endings: [fn(&mut Start); 3] = [
+        |start| start.hear_records(4..5, &start.map.clone()),
+        |start| start.edit(|map| map.servers[3].state = ServerState::Draining),
+        |start| start.call(3..4, Some(false)),
+    ];
+    for end in endings {
+        let mut start = Start::new(7);
+        let before = start.map.clone();
+        start.edit(|map| map.servers[3].state = ServerState::Gone);
+        start.call(3..4, None);
+        [1..3, 4..7].into_iter().for_each(|servers| start.call(servers, Some(true)));
+        start.hear_records(4..7, &before);
+        assert!(!start.clears(0));
+        assert!(start.roll.awaited().eq(["s3"]));
+        assert!(start.roll.pending(false).iter().any(|it| it.name == "s4"), "it may get one");
+        end(&mut start);
+        assert!(start.clears(0));
+    }
+}
+
+#[test]
+fn without_a_handover_a_stewards_word_does_for_nobody() {
+    let mut start = Start::new(40);
+    start.roll.hear_of(&start.ids(0..40), start.copy(true));
+    start.call(1..39, Some(true));
+    assert!(!start.clears(0));
+    assert!(start.roll.pending(false).iter().any(|it| it.name == "s39"));
+    start.call(39..40, Some(true));
+    assert!(start.clears(0));
+}
+
+#[test]
+fn a_handover_takes_every_replica_and_the_newcomer_with_the_recorders_own_panel() {
+    let mut start = Start::new(7);
+    start.edit(|map| {
+        map.caches[0].moves.insert(0, MoveEntry { rank: 2, to: 6, is_called_off: false });
+    });
+    let (panel, id) = (start.map.stamped_panel(), start.shard_id());
+    let is_handed = |servers: &[usize], theirs| {
+        handover(&start.map, servers, theirs).unwrap().roster_of(panel, id).is_some()
+    };
+    assert!(is_handed(&[6, 2, 1, 0], panel));
+    assert!(!is_handed(&[0, 1, 2], panel) && !is_handed(&[1, 2, 6, 1], panel));
+    assert!(!is_handed(&[0, 1, 2, 6], None) && !is_handed(&[0, 1, 2, 6], Some(1)));
+}
+
+#[test]
+fn a_pair_beside_a_replica_that_is_gone_cannot_make_a_copy_complete_by_itself() {
+    for (servers, last) in [(4, 3), (5, 3), (5, 4)] {
+        // s0 records the shard on s1, s2 and s3.
+        let mut start = Start::new(servers);
+        start.edit(|map| (3..=last).for_each(|it| map.servers[it].state = ServerState::Gone));
+        start.call(1..3, Some(false));
+        assert!(!start.roll.is_unanimous());
+        start.call(usize::from(servers) - 1..servers.into(), Some(false));
+        assert!(start.roll.is_unanimous());
+    }
+}
+
+#[test]
+fn a_new_recorder_stops_no_shard_that_is_as_well_guarded_as_before_it_came() {
+    use ServerState::{Active, Filling};
+    for (state, counts, is_kept, goes_on) in [
+        (Filling, false, false, true),
+        (Filling, true, true, true),
+        (Filling, true, false, false),
+        (Active, true, true, false),
+    ] {
+        let mut start = Start::new(5);
+        start.edit(|map| {
+            map.servers[3].state = ServerState::Draining;
+            (map.servers[4].state, map.servers[4].stays_counted) = (state, counts);
+        });
+        start.call(1..5, Some(true));
+        let (id, servers) = (start.shard_id(), start.ids(3..5));
+        let kept = is_kept.then_some(id).into_iter().collect();
+        start.roll.hear_of_records(servers[0], Recollection { kept, ..Recollection::default() });
+        start.roll.hear_of_records(servers[1], lost(id));
+        assert_eq!(start.clears(0), goes_on);
+    }
+}
+
+#[test]
 fn only_an_outsider_with_the_same_map_from_etcd_stands_in_for_etcd() {
     use Completeness::{Complete, Confirmed};
     for (server, completeness, agrees) in
@@ -212,10 +319,10 @@ fn a_recovery_needs_one_recorder_that_has_not_lost_its_record() {
     let mut start = Start::new(5);
     start.call(1..5, Some(true));
     let (shard, recorders) = (start.map.shard_id(&start.map.caches[0], 0), start.ids(3..5));
-    recorders.iter().for_each(|&server| start.roll.hear_of_records(server, vec![shard], None));
+    recorders.iter().for_each(|&server| start.roll.hear_of_records(server, lost(shard)));
     assert!(!start.roll.recoverable(Cleared::All).contains(shard));
     assert!(start.roll.pending(false).iter().any(|it| it.name == "s4"));
-    start.roll.hear_of_records(recorders[1], Vec::new(), None);
+    start.roll.hear_of_records(recorders[1], Recollection::default());
     assert_eq!(start.roll.recoverable(Cleared::All), Cleared::All);
 }
 
@@ -233,8 +340,12 @@ fn a_newcomer_counts_itself_among_the_recorders_as_the_members_do() {
         });
         start.call(1..5, Some(true));
         let shard = start.map.shard_id(&start.map.caches[0], 1);
-        start.roll.hear_of_records(start.map.servers[4].id(), vec![shard], None);
-        start.roll.hear_of_own_records(|_| has_lost);
+        start.roll.hear_of_records(start.map.servers[4].id(), lost(shard));
+        start.roll.hear_of_own_records(if has_lost {
+            lost(shard)
+        } else {
+            Recollection::default()
+        });
         assert_eq!(start.clears(1), is_recorder && !has_lost);
     }
 }
