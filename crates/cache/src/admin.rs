@@ -161,6 +161,24 @@ pub struct Capacity {
     pub newest_format: u32,
 }
 
+/// How a server does as a recorder, or would. It tells only of troubles that have lasted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recording {
+    /// Its disk takes no records, so it gives no warrant.
+    pub cannot_save: bool,
+    /// The [ids](ServerEntry::id) of the servers that do not answer its calls.
+    pub unheard: Vec<u32>,
+    /// The ids of the shards on which it has caught up, in order, unless it has on all.
+    pub sure_only_of: Option<Vec<u64>>,
+}
+
+impl Recording {
+    /// Whether it has caught up on the shard with this [id](ShardMap::shard_id).
+    pub fn is_sure_of(&self, shard_id: u64) -> bool {
+        self.sure_only_of.as_ref().is_none_or(|ids| ids.binary_search(&shard_id).is_ok())
+    }
+}
+
 /// The map that a server has last read, whether or not it could use it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapSeen {
@@ -208,26 +226,28 @@ impl Nameplate {
 
 /// The status of every replica on whichever server has this address. To act on it, use [`report`].
 pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaStatus>> {
-    ask_status(client, server).await.and_then(|(_, replicas, _)| Ok(replicas))
+    ask_status(client, server).await.and_then(|(_, replicas, ..)| Ok(replicas))
 }
 
 /// The status of every replica on one of a map's servers, what the server itself can take, the
-/// names of the caches that it started with, and the map that it has read. It is an error if anyone
-/// else answers at that address.
+/// names of the caches that it started with, the map that it has read, and how it does as a
+/// recorder. It is an error if anyone else answers at that address.
 pub async fn report(
     client: &Client,
     map: &ShardMap,
     server: &ServerEntry,
-) -> Outcome<(Vec<ReplicaStatus>, Capacity, Vec<String>, Option<MapSeen>)> {
-    ask_status(client, server.address).await.and_then(|(nameplate, replicas, capacity)| {
-        let stranger = |who| {
-            let advice = "stop that one, or correct the map";
-            call_error(ErrorKind::Service, format!("its address is taken by {who}; {advice}"))
-        };
-        nameplate.check(&replicas, map, &server.name).map_err(stranger)?;
-        let caches = nameplate.epochs.into_iter().map(|(cache, _)| cache).collect();
-        Ok((replicas, capacity, caches, nameplate.map_seen))
-    })
+) -> Outcome<(Vec<ReplicaStatus>, Capacity, Vec<String>, Option<MapSeen>, Option<Recording>)> {
+    ask_status(client, server.address).await.and_then(
+        |(nameplate, replicas, capacity, recording)| {
+            let stranger = |who| {
+                let advice = "stop that one, or correct the map";
+                call_error(ErrorKind::Service, format!("its address is taken by {who}; {advice}"))
+            };
+            nameplate.check(&replicas, map, &server.name).map_err(stranger)?;
+            let caches = nameplate.epochs.into_iter().map(|(cache, _)| cache).collect();
+            Ok((replicas, capacity, caches, nameplate.map_seen, recording))
+        },
+    )
 }
 
 /// The status of every read copy on a server. Ask only in a cluster of format 13 or later.
@@ -313,10 +333,9 @@ pub async fn set_aside(
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-async fn ask_status(
-    client: &Client,
-    server: SocketAddr,
-) -> Outcome<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
+type Status = (Nameplate, Vec<ReplicaStatus>, Capacity, Option<Recording>);
+
+async fn ask_status(client: &Client, server: SocketAddr) -> Outcome<Status> {
     let outcome = call(client, server, STATUS, &[]).await;
     outcome.and_then(|response| decode_status(&decompress(&response)?).ok_or_else(undecodable))
 }
@@ -330,23 +349,27 @@ struct StatusAnswer {
     /// Each is encoded by itself, so one of a later release spoils no other.
     #[serde(default)]
     states: Vec<Vec<u8>>,
+    #[serde(default)]
+    recording: Option<Recording>,
 }
 
 pub(crate) fn encode_status(
     nameplate: Nameplate,
     replicas: Vec<ReplicaStatus>,
     capacity: Capacity,
+    recording: Recording,
 ) -> Vec<u8> {
     let states = replicas.iter().map(|it| encode(&it.state)).collect();
-    encode(&StatusAnswer { nameplate, replicas, capacity, states })
+    encode(&StatusAnswer { nameplate, replicas, capacity, states, recording: Some(recording) })
 }
 
-fn decode_status(bytes: &[u8]) -> Option<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
-    let StatusAnswer { nameplate, mut replicas, capacity, states } = decode_record(bytes).ok()?;
+fn decode_status(bytes: &[u8]) -> Option<Status> {
+    let StatusAnswer { nameplate, mut replicas, capacity, states, recording } =
+        decode_record(bytes).ok()?;
     for (replica, state) in replicas.iter_mut().zip(states) {
         replica.state = decode(&state).unwrap_or_default();
     }
-    Some((nameplate, replicas, capacity))
+    Some((nameplate, replicas, capacity, recording))
 }
 
 /// Tells a server of `cluster` how far some shards have moved on, each by
@@ -496,13 +519,13 @@ pub struct Receipt {
 
 /// Has a server of `cluster` report that it may be about to stop. That ends after
 /// [`RESERVATION_TIME`], or when it restarts. It declines for a while, with `None`, if it has been
-/// reserved for long and has not stopped.
+/// reserved for long and has not stopped. It denies a caller whose release is too old for its map.
 pub async fn reserve(
     client: &Client,
     cluster: &str,
     server: &ServerEntry,
 ) -> Outcome<Option<Receipt>> {
-    let request = encode(&((cluster, &server.name), None::<Receipt>));
+    let request = encode(&((cluster, &server.name), None::<Receipt>, crate::newest_format()));
     let outcome = call(client, server.address, RESERVE, &request).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
@@ -567,7 +590,7 @@ mod tests {
         let state = ReplicaState::Hindered(Problem::Unwarranted(vec![2]));
         let replicas = vec![ReplicaStatus { state, ..replica.clone() }];
         let (nameplate, capacity) = decode(&[0; 16]).unwrap();
-        let new = encode_status(nameplate, replicas.clone(), capacity);
+        let new = encode_status(nameplate, replicas.clone(), capacity, Recording::default());
         assert_eq!(decode_status(&new).unwrap().1, replicas);
 
         let old: (Nameplate, Vec<ReplicaStatus>, Capacity) = decode(&new).unwrap();

@@ -21,6 +21,8 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
 pub const RECORDS_REST_MAX: Duration = Duration::from_secs(7);
 /// That rest, two rounds, and a slow save.
 const SAVED_ANSWER_AGE_MAX: Duration = Duration::from_secs(12);
+/// This outlasts a restart or a brief cut.
+const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// From so many servers, a power cut does without a few. A smaller cluster waits for every recorder
 /// then, so any one of them is enough for a warrant.
 pub const LARGE_CLUSTER: usize = 20;
@@ -65,6 +67,10 @@ pub struct Vouching {
     agreeing: BTreeMap<u64, (Epoch, BTreeSet<u32>)>,
     /// By server, when it last answered a round.
     answered_at: BTreeMap<u32, Time>,
+    /// By server, when it made the first and the latest call since that one's last answer.
+    unanswered: BTreeMap<u32, (Time, Time)>,
+    /// Since when every round has had answers to save.
+    recording_since: Option<Time>,
 }
 
 impl Vouching {
@@ -96,14 +102,41 @@ impl Vouching {
         self.ready.epochs != self.saved.epochs
     }
 
+    /// Notes that a round calls a server.
+    pub fn note_call(&mut self, server: u32, now: Time) {
+        self.unanswered.entry(server).or_insert((now, now)).1 = now;
+    }
+
+    /// The servers that it has long called in vain. They get no warrant from it.
+    pub fn unheard(&self) -> impl Iterator<Item = u32> {
+        self.unanswered.iter().filter(|(_, it)| it.1 > it.0 + SILENCE_MAX).map(|it| *it.0)
+    }
+
+    /// Whether it gives nobody a warrant, since it has long had answers and saved none.
+    pub fn cannot_save(&self, now: Time) -> bool {
+        let is_old = |at: &Time| now > *at + SAVED_ANSWER_AGE_MAX;
+        self.recording_since.as_ref().is_some_and(is_old)
+            && self.saved.answered_at.values().all(is_old)
+            && !self.ready.answered_at.values().all(is_old)
+    }
+
+    /// The ids of the shards on which it has caught up since it started, in order.
+    pub fn caught_up(&self) -> impl Iterator<Item = u64> {
+        self.sure_of.keys().copied()
+    }
+
     /// Notes that a server has answered a round.
     pub fn note_answer(&mut self, server: u32, now: Time) {
+        self.unanswered.remove(&server);
         self.answered_at.insert(server, now);
     }
 
     /// Notes that the next save will have the reports of all the answers so far.
     pub fn end_round(&mut self, now: Time) {
         self.answered_at.retain(|_, at| now <= *at + SAVED_ANSWER_AGE_MAX);
+        self.unanswered.retain(|_, (_, at)| now <= *at + ANSWER_AGE_MAX);
+        let goes_on = self.ready.answered_at.values().any(|at| now <= *at + SAVED_ANSWER_AGE_MAX);
+        self.recording_since = self.recording_since.filter(|_| goes_on).or(Some(now));
         self.ready.answered_at.clone_from(&self.answered_at);
     }
 
@@ -221,6 +254,25 @@ mod tests {
         vouching.end_round(13 * SECOND);
         assert_eq!(vouching.judge(SHARD, 0, true, 13 * SECOND), Ok(()));
         assert_eq!(vouching.judge(SHARD, 0, true, 14 * SECOND), Err(Withheld::Unsaved));
+    }
+
+    #[test]
+    fn a_recorder_reports_a_lasting_trouble_and_no_passing_one() {
+        let mut vouching = Vouching::default();
+        for seconds in 100..120 {
+            let now = SECOND * seconds;
+            (0..2).for_each(|server| vouching.note_call(server, now));
+            vouching.note_answer(0, now);
+            vouching.end_round(now);
+            assert_eq!(vouching.cannot_save(now), seconds > 112);
+            assert_eq!(Vec::from_iter(vouching.unheard()), [1][..usize::from(seconds >= 105)]);
+        }
+        record(&mut vouching, 1, 120 * SECOND);
+        assert!(!vouching.cannot_save(120 * SECOND) && vouching.unheard().next().is_none());
+        // Its process was paused.
+        vouching.note_answer(0, 200 * SECOND);
+        vouching.end_round(200 * SECOND);
+        assert!(!vouching.cannot_save(200 * SECOND));
     }
 
     #[test]

@@ -77,6 +77,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             let shards = shards.iter().map(|&it| record_of(shared, &records, it)).collect();
             let receipt = is_on_duty.then(|| records.receipt_of(server.id()));
             let (server, request) = (server.clone(), Exchange { shards, receipt, roll_call: None });
+            shared.vouching.lock().note_call(server.id(), crate::now());
             calls.push(async move {
                 let answer = admin::exchange(client, &shared.cluster, &server, &request).await;
                 Some((server.id(), request.shards, answer.into_result().ok()?))

@@ -122,7 +122,8 @@ pub(super) fn store_service(
             let capacity = status::capacity(&for_status, memory_limit_bytes);
             let replicas = status::describe_all(&for_status);
             let nameplate = status::nameplate(&for_status, map_hook.as_ref().map(|hook| hook()));
-            Ok(compress(&admin::encode_status(nameplate, replicas, capacity)))
+            let recording = status::recording(&for_status);
+            Ok(compress(&admin::encode_status(nameplate, replicas, capacity, recording)))
         })
         .handle(COMPARE, move |_, request| {
             let theirs = addressed_here(&for_witness, &request)?;
@@ -131,16 +132,7 @@ pub(super) fn store_service(
         .handle(WARRANT, move |_, request| vouch(&for_warrants, &request))
         .handle(HAND_EPOCHS, move |_, request| take_epochs(&for_operator, &request))
         .handle(NOTE_NEW, move |_, request| note_new_cluster(&for_founder, &request))
-        .handle(RESERVE, move |_, request| {
-            let mut reservation = for_stops.reservation.lock();
-            Ok(match addressed_here(&for_stops, &request)? {
-                None => encode(&reservation.renew(oncue::now())).into(),
-                Some(receipt) => {
-                    reservation.undo(receipt);
-                    Buffer::new()
-                }
-            })
-        })
+        .handle(RESERVE, move |_, request| reserve(&for_stops, &request))
         .handle(DISK_ROOM, move |_, _| {
             let usable_bytes = for_room.disk_verdict.load().usable_bytes;
             Ok(encode(&if for_room.is_log_blocked() { 0 } else { usable_bytes }).into())
@@ -187,6 +179,25 @@ fn stage(shared: &Shared, context: &Context, payload: Buffer) -> Result<Buffer, 
         header.filter(|_| payload.len() <= STAGED_BYTES_MAX).ok_or_else(|| malformed(()))?;
     let slot = find_slot(shared, (context, Access::Write), header)?;
     shared.submit(Input::Stage { slot, payload }).map(|()| Buffer::new())
+}
+
+/// The caller goes on to judge whether this server can stop, so it must know the map's rules. One
+/// that names no format may be `0d5881fc`, which knows nothing of the recorders' warrants.
+fn reserve(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+    if let Some(receipt) = addressed_here(shared, request)? {
+        shared.reservation.lock().undo(receipt);
+        return Ok(Buffer::new());
+    }
+    let named = addressed_here::<(Option<admin::Receipt>, u32)>(shared, request).ok();
+    let map = shared.map.load();
+    if named.map_or(map.has_recorder_quorum(), |(_, format)| format < map.format()) {
+        return Err(Failure::Denied(format!(
+            "this command is too old to tell whether {} can stop; use the server's own release of \
+             `oncue`, or ask its `/can-stop`",
+            shared.name
+        )));
+    }
+    Ok(encode(&shared.reservation.lock().renew(oncue::now())).into())
 }
 
 fn warrantors(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {

@@ -9,7 +9,7 @@ use super::lapse::BRIEF;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::verdict::{self, Circumstances, Verdict};
-use crate::admin::Nameplate;
+use crate::admin::{Nameplate, Recording};
 use crate::{Capacity, MapSeen, ReplicaState, ReplicaStatus};
 
 pub(super) const STOPPED: &str = "the replica stopped on an internal error, and is about to be \
@@ -68,6 +68,16 @@ pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
         is_reserved: shared.reservation.lock().holds(oncue::now()),
         newest_format: crate::newest_format(),
         saved_map_digest: shared.roll_call.saved_digest(),
+    }
+}
+
+pub(super) fn recording(shared: &Shared) -> Recording {
+    let is_sure_of_all = shared.roll_call.has_complete_copy();
+    let vouching = shared.vouching.lock();
+    Recording {
+        cannot_save: vouching.cannot_save(crate::now()),
+        unheard: vouching.unheard().collect(),
+        sure_only_of: (!is_sure_of_all).then(|| vouching.caught_up().collect()),
     }
 }
 

@@ -182,7 +182,7 @@ async fn survey(map: &Arc<ShardMap>, caller: &Caller) -> Findings {
     let Findings { mut replicas, mut missing, mut failures } = Findings::default();
     for (server, result) in calls.join_all().await {
         match result {
-            Ok((statuses, _, caches, _)) => {
+            Ok((statuses, _, caches, ..)) => {
                 replicas.extend(statuses);
                 missing.extend(missing_replicas(map, &server.name, &caches));
             }

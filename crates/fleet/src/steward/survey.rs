@@ -40,6 +40,8 @@ pub struct Survey {
     pub caches: BTreeMap<String, Vec<String>>,
     /// The map that each of them has read, of those that say.
     pub maps: BTreeMap<String, MapSeen>,
+    /// How each of them does as a recorder. Release 0.2.0 does not say.
+    pub recordings: BTreeMap<String, admin::Recording>,
     /// What each server said that denied this caller its status. It is not among the others.
     pub denials: BTreeMap<String, String>,
 }
@@ -59,6 +61,17 @@ impl Survey {
             survey.measure_disks(&client.with_timeout(time), takers);
         }
         survey
+    }
+
+    /// Adds what an earlier survey heard of the servers that this one missed.
+    pub fn with_earlier(mut self, mut earlier: Self) -> Self {
+        earlier.servers.append(&mut self.servers);
+        earlier.capacities.append(&mut self.capacities);
+        earlier.caches.append(&mut self.caches);
+        earlier.maps.append(&mut self.maps);
+        earlier.recordings.append(&mut self.recordings);
+        earlier.denials.append(&mut self.denials);
+        Self { disks: self.disks, skips_disks: self.skips_disks, ..earlier }
     }
 
     /// Fills in [`Self::disks`], for those of these servers that were heard.
@@ -99,12 +112,13 @@ impl Survey {
                     && error.kind == ErrorKind::Denied
                 {
                     survey.denials.insert(server.name.clone(), error.to_string());
-                } else if let Ok((replicas, capacity, caches, seen)) = answer.into_result() {
+                } else if let Ok((replicas, capacity, caches, seen, recording)) = answer.into_result() {
                     survey.denials.remove(&server.name);
                     survey.servers.insert(server.name.clone(), replicas);
                     survey.capacities.insert(server.name.clone(), capacity);
                     survey.caches.insert(server.name.clone(), caches);
                     survey.maps.extend(seen.map(|seen| (server.name.clone(), seen)));
+                    survey.recordings.extend(recording.map(|it| (server.name.clone(), it)));
                 }
             }
         }
@@ -187,6 +201,25 @@ impl Survey {
     /// Whether the server answered.
     pub fn hears(&self, server: &str) -> bool {
         self.servers.contains_key(server)
+    }
+
+    /// Whether the server neither answered nor denied this caller its status.
+    pub fn misses(&self, server: &str) -> bool {
+        !self.hears(server) && !self.denials.contains_key(server)
+    }
+
+    /// Why a shard cannot count on its replica on this server, if it cannot.
+    pub(super) fn trouble(&self, server: &str, (cache, shard): (&CacheEntry, usize)) -> Option<String> {
+        let trouble = match self.capacities.get(server) {
+            None => "does not answer",
+            Some(capacity) if capacity.is_stopping => "is stopping",
+            Some(capacity) if !capacity.has_disk_room => {
+                "has a disk that is full or hangs, or is slow"
+            }
+            _ if self.replica(server, &cache.name, shard).is_some_and(|it| it.ready) => return None,
+            _ => "is not ready",
+        };
+        Some(format!("{server} {trouble}"))
     }
 
     /// Whether the server answered, and did not start before the cache was added.
