@@ -7,11 +7,12 @@ use oncue_cache::{CacheEntry, REPLICAS_MAX, ServerEntry, ServerState, ShardMap};
 
 use crate::{Error, invalid};
 
-/// Adds a server, and has it given its share. One that the map has already is no longer drained.
-/// One that [only records](ServerEntry::recorder_only) stays so, and is active at once.
+/// Adds a server, and has it given its share. One that the map has already is no longer drained or
+/// replaced. One that [only records](ServerEntry::recorder_only) stays so.
 pub fn add(map: &mut ShardMap, server: &ServerEntry) -> Result<(), Error> {
     let recorder_only = server.recorder_only || only_records(map, &server.name);
-    let state = if recorder_only { ServerState::Active } else { ServerState::Filling };
+    let stays_active = only_records(map, &server.name) && is_active(map, &server.name);
+    let state = if stays_active { ServerState::Active } else { ServerState::Filling };
     put(map, ServerEntry { state, recorder_only, ..server.clone() })
 }
 
@@ -30,21 +31,50 @@ pub fn write_off(map: &mut ShardMap, name: &str) -> bool {
 }
 
 /// Adds `new`, has the shards of `old` moved to it, and then has `old` removed. From then on, only
-/// [`MapSource::replace`](crate::MapSource::replace) can tell `old` from a mistyped name.
+/// [`MapSource::order`](crate::MapSource::order) can tell `old` from a mistyped name.
+///
+/// `old` is released at once. Its heir counts in its place, so the cluster keeps its size.
 pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), Error> {
-    if old == new.name {
-        let advice = "to keep the name, just start it with an empty data folder";
-        return Err(invalid(format!("{old} cannot replace itself; {advice}")));
+    let (index, heir) = (map.server_index(old)?, put_heir(map, old, new)?);
+    // A replacement that is corrected takes the place from an heir that has never had a replica.
+    let place = match &map.servers[index].state {
+        ServerState::ReplacedBy(former) => map.server_index(former).ok().filter(|&it| {
+            map.servers[it].state == ServerState::Filling && map.replica_counts()[it] == 0
+        }),
+        _ => Some(index),
+    };
+    if let Some(place) = place.filter(|&it| map.counts(it) && !map.counts(heir))
+        && map.has_recorder_quorum()
+    {
+        (map.servers[place].stays_counted, map.servers[heir].stays_counted) = (false, true);
     }
-    // An heir that the map has already stays where it is.
-    let place = map.server_index(&new.name).unwrap_or(map.server_index(old)?);
-    let domain = new.domain.clone().or(map.servers[place].domain.clone());
-    let recorder_only = map.servers[place].recorder_only;
-    if recorder_only && !only_records(map, old) {
-        return Err(invalid(format!("{} is only a recorder; choose another name", new.name)));
+    // Whatever was to come to `old` comes to its heir.
+    let replaced = map.servers.iter_mut().filter_map(|it| match &mut it.state {
+        ServerState::ReplacedBy(heir) => Some(heir),
+        _ => None,
+    });
+    for name in replaced.chain(map.addenda.heirs.values_mut()).filter(|it| *it == old) {
+        name.clone_from(&new.name);
     }
-    put(map, ServerEntry { domain, recorder_only, state: ServerState::Active, ..new.clone() })?;
     vacate(map, old, ServerState::ReplacedBy(new.name.clone()))
+}
+
+/// Only adds `new`. A steward has it [`replace`] `old` once no shard would be the worse for that.
+pub fn name_heir(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), Error> {
+    replace(&mut map.clone(), old, new)?;
+    put_heir(map, old, new)?;
+    map.addenda.heirs.insert(old.into(), new.name.clone());
+    Ok(())
+}
+
+/// Raises the format. The servers that repair gave up before format 13 count from then on.
+pub fn upgrade(map: &mut ShardMap, format: u32) {
+    let had_format_13 = map.has_format_13();
+    map.format = Some(format.max(map.format()));
+    if map.has_format_13() && !had_format_13 {
+        let gone = map.servers.iter_mut().filter(|it| it.state == ServerState::Gone);
+        gone.for_each(|it| it.stays_counted = true);
+    }
 }
 
 /// Takes a server that holds nothing out of the map.
@@ -113,6 +143,7 @@ pub fn set_copies(map: &mut ShardMap, name: &str, copies: u8) -> Result<(), Erro
 /// taken some or all of what that was to get.
 pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> {
     let removed = map.remove_server(index)?;
+    forget_void_heirs(map);
     if let ServerState::ReplacedBy(heir) = &removed.state {
         let is_heir = |it: &ServerEntry| {
             it.name == *heir && it.state == ServerState::Active && !it.recorder_only
@@ -122,6 +153,35 @@ pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> 
         }
     }
     Some(removed)
+}
+
+/// Ends the wait of each replacement whose server or heir has been released meanwhile.
+pub(crate) fn forget_void_heirs(map: &mut ShardMap) {
+    let mut heirs = std::mem::take(&mut map.addenda.heirs);
+    let is_there = |name: &String| map.unreleased().any(|it| it.name == *name);
+    heirs.retain(|old, heir| is_there(old) && is_there(heir));
+    map.addenda.heirs = heirs;
+}
+
+fn is_active(map: &ShardMap, name: &str) -> bool {
+    map.servers.iter().any(|it| it.name == name && it.state == ServerState::Active)
+}
+
+/// Returns its index. An heir that the map has already stays where it is.
+fn put_heir(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<usize, Error> {
+    if old == new.name {
+        let advice = "to keep the name, just start it with an empty data folder";
+        return Err(invalid(format!("{old} cannot replace itself; {advice}")));
+    }
+    let place = map.server_index(&new.name).unwrap_or(map.server_index(old)?);
+    let domain = new.domain.clone().or(map.servers[place].domain.clone());
+    let recorder_only = map.servers[place].recorder_only;
+    if recorder_only && !only_records(map, old) {
+        return Err(invalid(format!("{} is only a recorder; choose another name", new.name)));
+    }
+    let state = if is_active(map, &new.name) { ServerState::Active } else { ServerState::Filling };
+    put(map, ServerEntry { domain, recorder_only, state, ..new.clone() })?;
+    Ok(map.server_index(&new.name)?)
 }
 
 fn only_records(map: &ShardMap, name: &str) -> bool {
@@ -137,12 +197,16 @@ fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
         map.servers.push(server);
         return Ok(());
     };
+    map.addenda.heirs.remove(&server.name);
     let known = &mut map.servers[index];
-    // More likely a name that was reused by mistake than a machine that has a new address.
+    // More likely a name that was reused by mistake than a machine that has a new address. And the
+    // new machine would answer for one that may still run, and that repair has merely given up.
     let is_same_host = known.host.is_some() && known.host == server.host;
-    if known.address != server.address && !is_same_host && known.state.takes_shards() {
+    if known.address != server.address && !is_same_host && !known.is_released() {
         let ServerEntry { name, address, .. } = known;
-        return Err(invalid(format!("the map has {name} at {address}; choose another name")));
+        return Err(invalid(format!(
+            "the map has {name} at {address}; choose another name, or drain it first"
+        )));
     }
     let host = server.host.or(known.host.take().filter(|_| known.address == server.address));
     let (domain, relocations) = (server.domain.or(known.domain.take()), known.relocations);
@@ -155,6 +219,7 @@ fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
 fn vacate(map: &mut ShardMap, name: &str, state: ServerState) -> Result<(), Error> {
     let index = map.server_index(name)?;
     map.set_state(index, state);
+    forget_void_heirs(map);
     let takers = map.servers.iter().filter(|server| server.takes_replicas()).count();
     let mut held =
         map.caches.iter().flat_map(|cache| &cache.shards).filter(|it| it.contains(&index));

@@ -25,7 +25,7 @@ pub struct ServerEntry {
     /// the safety of a larger one, for a small machine. It needs format 13.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recorder_only: bool,
-    /// It is gone, or is being filled again, and the cluster goes on
+    /// It is gone, is being filled again or takes another's place, and the cluster goes on
     /// [counting](super::ShardMap::counts) it. Leave it as it is.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stays_counted: bool,

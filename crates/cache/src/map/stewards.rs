@@ -19,16 +19,9 @@ impl ShardMap {
     /// That takes four servers that [count](Self::counts). One that only records is outside every
     /// shard, so it is enough by itself.
     pub fn has_recorder_quorum(&self) -> bool {
-        let only_records = |it: &ServerEntry| it.recorder_only && it.state == ServerState::Active;
         self.has_format_13()
-            && (self.counted().nth(REPLICAS_MAX).is_some() || self.servers.iter().any(only_records))
-    }
-
-    /// Whether one more active server would give it [that](Self::has_recorder_quorum).
-    pub fn is_one_short_of_quorum(&self) -> bool {
-        self.has_format_13()
-            && self.counted().count() == REPLICAS_MAX
-            && !self.has_recorder_quorum()
+            && (self.counted().nth(REPLICAS_MAX).is_some()
+                || self.counted().any(|it| it.recorder_only))
     }
 
     /// Whether a server is part of the cluster's size, on which the rules for warrants depend. Only
@@ -41,8 +34,7 @@ impl ShardMap {
         let server = &self.servers[index];
         match server.state {
             ServerState::Active => true,
-            ServerState::Filling => server.stays_counted,
-            ServerState::Gone => server.stays_counted || self.has_replicas(index),
+            ServerState::Filling | ServerState::Gone => server.stays_counted,
             ServerState::Draining | ServerState::ReplacedBy(_) => false,
         }
     }
@@ -99,11 +91,6 @@ impl ShardMap {
     /// [stamp](Self::stamp_panel) keeps it from ever coming back. There is none before format 13.
     pub fn stamped_panel(&self) -> Option<u64> {
         self.unstamped_panel().map(|it| xxh3_64(&encode(&(it, self.addenda.panel_stamp))))
-    }
-
-    /// The [panel](Self::stamped_panel), if a warrant takes half of the recorders.
-    pub(crate) fn panel(&self) -> Option<u64> {
-        self.stamped_panel().filter(|_| self.is_large())
     }
 
     /// Draws a new stamp if the panel differs from that of the map `before`. Otherwise a recorder
@@ -234,7 +221,7 @@ mod tests {
         let mut map = racks(3, 1);
         let fourth = ServerEntry::new("r", ([10, 0, 0, 2], 1).into());
         map.servers.push(ServerEntry { state: ServerState::Filling, ..fourth.clone() });
-        assert!(map.is_one_short_of_quorum() && !map.has_recorder_quorum());
+        assert!(!map.has_recorder_quorum());
         map.servers[3] = ServerEntry { recorder_only: true, ..fourth };
         assert_eq!((map.warrant_need(), map.recorders()), (WarrantNeed::Always, vec![0, 1, 2, 3]));
         for state in [ServerState::Gone, ServerState::Filling] {
@@ -244,9 +231,12 @@ mod tests {
     }
 
     #[test]
-    fn four_servers_need_their_recorders_while_one_that_is_gone_still_holds_replicas() {
-        let mut map = racks(4, 1);
-        map.servers[2].state = ServerState::Gone;
-        assert!(map.has_recorder_quorum());
+    fn a_server_that_is_gone_counts_only_if_it_did_before() {
+        for (state, counts) in [(ServerState::Active, true), (ServerState::Filling, false)] {
+            let mut map = racks(4, 1);
+            map.servers[2].state = state;
+            map.set_state(2, ServerState::Gone);
+            assert_eq!(map.has_recorder_quorum(), counts);
+        }
     }
 }

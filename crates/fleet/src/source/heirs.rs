@@ -4,27 +4,33 @@
 //! that is run again from one with a mistyped name. An earlier release refuses a new field. So each
 //! replacement leaves an empty note beside the map: a key in etcd, or a file in `MAP.replaced/`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use oncue_cache::{ServerEntry, ShardMap};
+use oncue_cache::ServerEntry;
 use oncue_store::encode;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::MapSource;
-use crate::{Error, edits, invalid};
+use crate::steward::{Order, Survey};
+use crate::{Error, invalid};
 
 impl MapSource {
-    /// Makes [`edits::replace`], unless that very replacement has been made and is finished.
-    pub fn replace(&self, old: &str, new: &ServerEntry) -> Result<Arc<ShardMap>, Error> {
-        // A name need not be fit for a file.
-        let note = xxh3_128(&encode(&(&self.latest().cluster, old, &new.name)));
-        let note = format!("{note:032x}");
-        let is_heir = |it: &ServerEntry| (&it.name, it.address) == (&new.name, new.address);
+    /// [Carries out](Order::carry_out) an order, and returns what the operator must be told. A
+    /// replacement that has been made and is finished changes nothing.
+    pub fn order(&self, order: &Order, survey: &Survey) -> Result<Vec<String>, Error> {
+        // The change may be shown its own result, which would have nothing to say.
+        let mut warnings = BTreeSet::new();
         self.edit(|map| {
+            let Order::Replace(old, new) = order else {
+                return order.carry_out(map, survey).map(|it| warnings.extend(it));
+            };
+            // A name need not be fit for a file.
+            let note = format!("{:032x}", xxh3_128(&encode(&(&map.cluster, old, &new.name))));
+            let is_heir = |it: &ServerEntry| (&it.name, it.address) == (&new.name, new.address);
             if map.server_index(old).is_ok() || !map.servers.iter().any(is_heir) {
-                edits::replace(map, old, new)?;
+                warnings.extend(order.carry_out(map, survey)?);
                 self.leave_note(&note)
             } else if self.has_note(&note)? {
                 Ok(())
@@ -35,7 +41,8 @@ impl MapSource {
                     new.name
                 )))
             }
-        })
+        })?;
+        Ok(warnings.into_iter().collect())
     }
 
     fn notes_folder(&self) -> PathBuf {

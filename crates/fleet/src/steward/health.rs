@@ -120,16 +120,14 @@ fn pairs_left<'a>(map: &'a ShardMap, survey: &Survey, name: &str) -> Vec<Pair<'a
     shards_of(map, name).filter(|&shard| !is_new(map, survey, shard)).filter_map(pair).collect()
 }
 
-/// The shard's id, roster and servers, if it is durable, and only two of three are ready and stay.
+/// The shard's id, roster and servers, if it is durable, and only two of three are sound and stay.
 fn durable_pair<'a>(
     map: &'a ShardMap,
     survey: &Survey,
     shard @ (cache, number): (&CacheEntry, usize),
     stays: impl Fn(&str) -> bool,
 ) -> Option<((u64, Roster), Pair<'a>)> {
-    let serves = |it: &&ServerEntry| {
-        stays(&it.name) && survey.replica(&it.name, &cache.name, number).is_some_and(|it| it.ready)
-    };
+    let serves = |it: &&ServerEntry| stays(&it.name) && survey.trouble(&it.name, shard).is_none();
     let members =
         Some(members(map, survey, shard)).filter(|it| it.len() > 2 && !cache.is_volatile())?;
     let servers = Vec::from_iter(members.into_iter().flatten().filter(serves)).try_into().ok()?;
@@ -194,7 +192,7 @@ fn holders(cache: &CacheEntry, shard: usize) -> impl Iterator<Item = usize> {
     cache.shards[shard].iter().copied().chain(cache.moves.get(&shard).map(|entry| entry.to))
 }
 
-fn all_shards(map: &ShardMap) -> impl Iterator<Item = (&CacheEntry, usize)> {
+pub(super) fn all_shards(map: &ShardMap) -> impl Iterator<Item = (&CacheEntry, usize)> {
     map.caches.iter().flat_map(|cache| (0..cache.shards.len()).map(move |it| (cache, it)))
 }
 
@@ -205,7 +203,7 @@ fn shards_of<'a>(map: &'a ShardMap, name: &str) -> impl Iterator<Item = (&'a Cac
 }
 
 /// The servers of a shard's latest roster. `None` is one that this map does not show.
-fn members<'a>(
+pub(super) fn members<'a>(
     map: &'a ShardMap,
     survey: &Survey,
     (cache, shard): (&CacheEntry, usize),
@@ -217,7 +215,11 @@ fn members<'a>(
 }
 
 /// A shard makes a move before the map records it.
-fn latest_roster(map: &ShardMap, survey: &Survey, (cache, shard): (&CacheEntry, usize)) -> Roster {
+pub(super) fn latest_roster(
+    map: &ShardMap,
+    survey: &Survey,
+    (cache, shard): (&CacheEntry, usize),
+) -> Roster {
     let replica = |server: usize| survey.replica(&map.servers[server].name, &cache.name, shard);
     let later = |one: Roster, other: Roster| if other.version > one.version { other } else { one };
     let rosters = holders(cache, shard).filter_map(replica).map(|it| it.roster);
@@ -232,7 +234,6 @@ fn missing_beside(
     (cache, shard): (&CacheEntry, usize),
     heeds_reservations: bool,
 ) -> Option<Vec<String>> {
-    let replica = |server: &ServerEntry| survey.replica(&server.name, &cache.name, shard);
     let members = members(map, survey, (cache, shard)).into_iter();
     let is_it = |server: &Option<&ServerEntry>| server.is_some_and(|server| server.name == name);
     members.clone().find(is_it)?;
@@ -240,19 +241,11 @@ fn missing_beside(
         let Some(server) = server else {
             return Some(format!("this map lacks one of its servers; {GET_THE_LATEST}"));
         };
-        let trouble = match survey.capacities.get(&server.name) {
-            None => "does not answer",
-            Some(capacity) if capacity.is_stopping => "is stopping",
-            Some(capacity) if !capacity.has_disk_room => {
-                "has a disk that is full or hangs, or is slow"
-            }
-            Some(_) if !replica(server).is_some_and(|replica| replica.ready) => "is not ready",
-            Some(capacity) if capacity.is_reserved && heeds_reservations => {
-                "has just been told that it can stop"
-            }
-            Some(_) => return None,
-        };
-        Some(format!("{} {trouble}", server.name))
+        let is_reserved = survey.capacities.get(&server.name).is_some_and(|it| it.is_reserved);
+        let reserved = || format!("{} has just been told that it can stop", server.name);
+        survey
+            .trouble(&server.name, (cache, shard))
+            .or((is_reserved && heeds_reservations).then(reserved))
     };
     let count = members.len();
     let missing: Vec<_> = members.filter(|server| !is_it(server)).filter_map(trouble).collect();

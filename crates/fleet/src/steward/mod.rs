@@ -13,11 +13,14 @@ mod health;
 mod loads;
 mod locator;
 mod memory;
+mod orders;
+mod outlook;
 mod peers;
 mod placing;
 mod plan;
 mod saved_moves;
 mod sharing;
+mod succession;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -37,14 +40,16 @@ pub use disk::Footprint;
 pub use health::{reasons_not_to_stop, unfinished_caches};
 use oncue::Client;
 use oncue_cache::{CacheEntry, ServerState, ShardMap, exit_on_panic};
+pub use orders::Order;
+pub use outlook::{fatal_domains, shards_without_recorders};
 pub use placing::{clashes, replicas_without_room};
 pub use plan::is_braked;
 pub use saved_moves::unsaved_map;
 pub use sharing::unshared_file;
+pub use succession::waiting_newcomers;
 pub use survey::Survey;
 pub use unfounded::has_never_served;
 pub(crate) use unfounded::may_have_served;
-pub use warrants::{awaited_by_a_recorder, pairs_without_recorders, shards_without_recorders};
 
 use self::locator::Locator;
 use self::survey::Ages;
@@ -134,6 +139,7 @@ fn is_moving(map: &ShardMap) -> bool {
 fn is_on_duty(map: &ShardMap, name: &str) -> bool {
     let has_work = map.repair_after_seconds.is_some()
         || map.etcd.is_some()
+        || !map.addenda.heirs.is_empty()
         || map.servers.iter().any(|server| server.state != ServerState::Active)
         || map.caches.iter().any(|cache| !cache.moves.is_empty() || !cache.rosters.is_empty());
     has_work && stewards(map).iter().any(|&server| map.servers[server].name == name)

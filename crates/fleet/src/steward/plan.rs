@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_cache::{ServerState, ShardMap};
 
 use super::survey::{Ages, Survey};
-use super::{absentees, health, placing, unfounded};
+use super::{absentees, health, outlook, placing, succession, unfounded};
 
 /// A shard agrees to a move within a second of filling the newcomer, unless the newcomer is away.
 pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -33,10 +33,10 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
     let mut deeds = Vec::new();
     // The map may have been given its copies by hand.
     map.record_cells();
-    keep_counting_the_gone(map);
     settle_moves(map, survey, ages, &mut deeds);
     notice_absence(map, survey, ages, &mut deeds);
     absentees::take_back_write_offs(map, survey, &mut deeds);
+    succession::advance(map, survey, &mut deeds);
     unfounded::place_again(map, survey, &mut deeds);
     if !survey.skips_disks {
         placing::start_moves(map, survey, ages, &mut deeds);
@@ -48,16 +48,6 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
         }
     }
     deeds
-}
-
-/// A server that was given up under the rules for three counts only by its replicas. If the cluster
-/// has gained its recorders' quorum since, the repair that takes those away must not end that.
-fn keep_counting_the_gone(map: &mut ShardMap) {
-    for index in 0..map.servers.len() {
-        if map.servers[index].state == ServerState::Gone && map.has_recorder_quorum() {
-            map.set_state(index, ServerState::Gone);
-        }
-    }
 }
 
 /// Only a leader's word counts, so a steward that is cut off changes nothing. A move is recorded
@@ -138,17 +128,24 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
             let mut witnesses = leaders.values().filter(lists_it).peekable();
             witnesses.peek().is_some() && witnesses.all(|leader| leader.unheard.contains(name))
         };
-        if server.state == ServerState::Gone && health::is_well(survey, name) && !is_too_old {
-            deeds.push(Deed::Routine(format!("{name} is back")));
-            map.set_state(index, ServerState::Filling);
-        } else if ages.of_stall(name).zip(patience).is_some_and(|(stall, max)| stall >= max)
-            && server.state.takes_shards()
-            && !is_braked
-            && (survey.hears(name) || is_missed() || has_only_copies.contains(&id))
-        {
-            let what = if survey.hears(name) { "stays unready" } else { "is gone" };
-            deeds.push(Deed::Alarming(format!("{name} {what}; its shards are copied again")));
-            map.set_state(index, ServerState::Gone);
+        let (state, deed) =
+            if server.state == ServerState::Gone && health::is_well(survey, name) && !is_too_old {
+                (ServerState::Filling, Deed::Routine(format!("{name} is back")))
+            } else if ages.of_stall(name).zip(patience).is_some_and(|(stall, max)| stall >= max)
+                && server.state.takes_shards()
+                && !is_braked
+                && (survey.hears(name) || is_missed() || has_only_copies.contains(&id))
+            {
+                let what = if survey.hears(name) { "stays unready" } else { "is gone" };
+                (
+                    ServerState::Gone,
+                    Deed::Alarming(format!("{name} {what}; its shards are copied again")),
+                )
+            } else {
+                continue;
+            };
+        if outlook::set_state_unless_it_stops(map, survey, (index, state)) {
+            deeds.push(deed);
         }
     }
 }

@@ -112,7 +112,9 @@ impl Survey {
                     && error.kind == ErrorKind::Denied
                 {
                     survey.denials.insert(server.name.clone(), error.to_string());
-                } else if let Ok((replicas, capacity, caches, seen, recording)) = answer.into_result() {
+                } else if let Ok((replicas, capacity, caches, seen, recording)) =
+                    answer.into_result()
+                {
                     survey.denials.remove(&server.name);
                     survey.servers.insert(server.name.clone(), replicas);
                     survey.capacities.insert(server.name.clone(), capacity);
@@ -209,14 +211,20 @@ impl Survey {
     }
 
     /// Why a shard cannot count on its replica on this server, if it cannot.
-    pub(super) fn trouble(&self, server: &str, (cache, shard): (&CacheEntry, usize)) -> Option<String> {
+    pub(super) fn trouble(
+        &self,
+        server: &str,
+        (cache, shard): (&CacheEntry, usize),
+    ) -> Option<String> {
         let trouble = match self.capacities.get(server) {
             None => "does not answer",
             Some(capacity) if capacity.is_stopping => "is stopping",
             Some(capacity) if !capacity.has_disk_room => {
                 "has a disk that is full or hangs, or is slow"
             }
-            _ if self.replica(server, &cache.name, shard).is_some_and(|it| it.ready) => return None,
+            _ if self.replica(server, &cache.name, shard).is_some_and(|it| it.ready) => {
+                return None;
+            }
             _ => "is not ready",
         };
         Some(format!("{server} {trouble}"))

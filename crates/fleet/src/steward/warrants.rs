@@ -1,6 +1,6 @@
 //! Who can tell a pair that it has not been overruled.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +8,7 @@ use futures_channel::mpsc;
 use futures_lite::StreamExt;
 use futures_util::future::join_all;
 use oncue::{Buffer, Client, Outcome, Sink};
-use oncue_cache::{ReplicaStatus, Roster, ServerEntry, ServerState, ShardMap, admin};
+use oncue_cache::{ReplicaStatus, Roster, ServerEntry, ShardMap, admin};
 
 use super::cuts::Pair;
 use super::survey::Survey;
@@ -33,49 +33,6 @@ pub(super) fn has_every_epoch(map: &ShardMap, survey: &Survey) -> bool {
     survey.latest_version() <= map.version
         && !survey.servers.values().flatten().any(is_later)
         && shards.all(|own| own.iter().all(hears) || recorders.iter().any(|it| !own.contains(it)))
-}
-
-/// A server that counts, and is silent. A new recorder could not catch up without it, so its shards
-/// would stop if they came to depend on that one.
-pub fn awaited_by_a_recorder<'a>(map: &'a ShardMap, survey: &Survey) -> Option<&'a ServerEntry> {
-    map.counted().find(|it| !survey.hears(&it.name))
-}
-
-/// For each durable shard that has too few recorders which answer, its servers, and the names of
-/// the recorders that do not. If it has none at all, they are those that repair has given up.
-fn exposed_shards<'a>(map: &'a ShardMap, survey: &Survey) -> Vec<(&'a [usize], Vec<&'a str>)> {
-    let (warrantors, mut exposed) = (map.warrantors(), Vec::new());
-    let gone = Vec::from_iter(map.counted().filter(|it| it.state == ServerState::Gone));
-    for cache in map.caches.iter().filter(|it| map.has_recorder_quorum() && !it.is_volatile()) {
-        for (shard, servers) in cache.shards.iter().enumerate() {
-            let (recorders, quorum) = warrantors(&map.roster(cache, shard));
-            let names = recorders.iter().map(|it| it.name.as_str());
-            let (heard, mut silent): (Vec<_>, Vec<_>) = names.partition(|it| survey.hears(it));
-            silent.extend(gone.iter().filter(|_| recorders.is_empty()).map(|it| it.name.as_str()));
-            exposed.extend((heard.len() < quorum).then_some((&servers[..], silent)));
-        }
-    }
-    exposed
-}
-
-/// A line for the operator, if too few recorders answer for some shards to outlive a replica.
-pub fn shards_without_recorders(map: &ShardMap, survey: &Survey) -> Option<String> {
-    let exposed = exposed_shards(map, survey);
-    let missed = BTreeSet::from_iter(exposed.iter().flat_map(|it| &it.1).copied());
-    (!exposed.is_empty()).then(|| {
-        format!(
-            "shards that stop if they lack a replica, since their recorders do not answer: {}; \
-             start or drain {}",
-            exposed.len(),
-            Vec::from_iter(missed).join(", ")
-        )
-    })
-}
-
-/// How many shards of this map lack both a server and recorders that answer, and so cannot serve.
-pub fn pairs_without_recorders(map: &ShardMap, survey: &Survey) -> usize {
-    let is_silent = |&server: &usize| !survey.hears(&map.servers[server].name);
-    exposed_shards(map, survey).iter().filter(|it| it.0.iter().any(is_silent)).count()
 }
 
 /// A line for each pair of which one gets a warrant neither from etcd, nor from enough recorders

@@ -28,6 +28,7 @@ pub(super) fn run(Arguments { server, map: flag, timeout_ms }: &Arguments) -> Re
         oncue_log::say!("going by a copy of the map: {error}");
     }
     let (map, time) = (source.latest(), Duration::from_millis(*timeout_ms));
+    map.check_format()?;
     map.server_index(server)?;
     let host = node::calling_host(&map, flag.secret()?, Config::new)?;
     let reasons = block_on(steward::reasons_not_to_stop(&host.client(), &map, server, time));

@@ -12,13 +12,12 @@ mod use_etcd;
 
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use oncue::Config;
 use oncue_cache::{ServerEntry, ShardMap};
-use oncue_fleet::steward::{self, Survey};
-use oncue_fleet::{MapSource, edits};
+use oncue_fleet::MapSource;
+use oncue_fleet::steward::{Order, Survey};
 
 use self::progress::Goal;
 use crate::flags::MapFlag;
@@ -164,17 +163,15 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::CanStop(arguments) => can_stop::run(&arguments)?,
         Command::Add { mut servers, recorders, change } => {
             servers.extend(recorders.entries().map(check_located).collect::<Result<Vec<_>>>()?);
-            add(&servers, &change)?
+            let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
+            change.make(&names, Goal::Added, &Order::Add(servers))?
         }
         Command::Drain { servers, change } => {
-            let drain =
-                |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::drain(map, it));
-            change.make(&servers, Goal::Drained, |source| shrink(source, drain))?
+            change.make(&servers, Goal::Drained, &Order::Drain(servers.clone()))?
         }
         Command::Replace { old, new, change } => {
-            check_is_no_last_recorder(&change.map, &old, &new)?;
-            let replace = |source: &MapSource| source.replace(&old, &new);
-            change.make(std::slice::from_ref(&old), Goal::Replaced(&new.name), replace)?
+            let order = Order::Replace(old, new.clone());
+            change.make(order.leavers(), Goal::Replaced(&new.name), &order)?
         }
         Command::Remove { server, map } => {
             let (source, survey) = open_and_survey(&map)?;
@@ -182,7 +179,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let entry = before.servers.iter().find(|it| it.name == server);
             entry.into_iter().try_for_each(|it| check_vacated(&before, &survey, it))?;
             let was_there = entry.is_some();
-            shrink(&source, |map| edits::remove(map, &server))?;
+            give(&source, &Order::Remove(server.clone()), &survey)?;
             format!(
                 "{server} {}",
                 if was_there { "is out of the map" } else { "was not in the map" }
@@ -202,55 +199,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{done}")?)
 }
 
-fn add(servers: &[ServerEntry], change: &Change) -> Result<String> {
-    let add_all = |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::add(map, it));
-    let before = change.map.open(None)?.latest();
-    let mut after = ShardMap::clone(&before);
-    if add_all(&mut after).is_ok() && after.has_recorder_quorum() && !before.has_recorder_quorum() {
-        let survey = survey(&change.map, &before);
-        if let Some(ServerEntry { name, .. }) = steward::awaited_by_a_recorder(&before, &survey) {
-            bail!(
-                "{name} does not answer, so a new recorder could not catch up, and the shards of \
-                 {name} would stop; start or replace {name} first. Nothing was changed"
-            );
-        }
-    }
-    let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
-    change.make(&names, Goal::Added, |source| source.edit(add_all))
-}
-
-/// Makes an edit that takes servers away, and says so if that leaves the weaker rules for three.
-fn shrink(
-    source: &MapSource,
-    edit: impl Fn(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
-) -> Result<Arc<ShardMap>, oncue_fleet::Error> {
-    let had_quorum = source.latest().has_recorder_quorum();
-    let map = source.edit(edit)?;
-    if had_quorum && !map.has_recorder_quorum() {
-        oncue_log::say!(
-            "three servers are left, so `shard trust` may not stop two replicas that are cut off, \
-             and two old disks can go unnoticed; add a server, or a small `--recorder`"
-        );
-    }
-    Ok(map)
-}
-
-/// A server stops being a recorder at once, and its heir cannot catch up beside a dead server.
-fn check_is_no_last_recorder(flag: &MapFlag, old: &str, new: &ServerEntry) -> Result<()> {
-    let before = flag.open(None)?.latest();
-    let mut after = ShardMap::clone(&before);
-    if before.has_recorder_quorum() && edits::replace(&mut after, old, new).is_ok() {
-        let survey = survey(flag, &before);
-        let stopped = |map| steward::pairs_without_recorders(map, &survey);
-        if stopped(&after) > stopped(&before) {
-            let name =
-                steward::awaited_by_a_recorder(&before, &survey).map_or("a server", |it| &it.name);
-            bail!(
-                "{name} does not answer, so shards depend on {old} as their recorder, and would \
-                 stop; start or replace {name} first. Nothing was changed"
-            );
-        }
-    }
+fn give(source: &MapSource, order: &Order, survey: &Survey) -> Result<()> {
+    source.order(order, survey)?.iter().for_each(|warning| oncue_log::say!("{warning}"));
     Ok(())
 }
 
@@ -295,47 +245,15 @@ fn check_vacated(map: &ShardMap, survey: &Survey, server: &ServerEntry) -> Resul
 }
 
 impl Change {
-    /// To drain or replace a silent server is the operator's word that it is dead. It is asked
-    /// twice, since a busy one can miss a call, and silence says nothing if no other answers.
-    fn write_off_the_silent(
-        &self,
-        source: &MapSource,
-        servers: &[String],
-        first_look: &Survey,
-    ) -> Result<()> {
-        let is_silent = |survey: &Survey, name: &String| {
-            !survey.servers.is_empty() && !survey.hears(name) && !survey.denials.contains_key(name)
-        };
-        let mut map = ShardMap::clone(&source.latest());
-        let mut silent = Vec::from_iter(servers.iter().filter(|it| is_silent(first_look, it)));
-        silent.retain(|it| edits::write_off(&mut map, it));
-        if silent.is_empty() {
-            return Ok(());
-        }
-        let second_look = survey(&self.map, &map);
-        silent.retain(|it| is_silent(&second_look, it));
-        source.edit(|map| {
-            silent.iter().for_each(|it| _ = edits::write_off(map, it));
-            Ok(())
-        })?;
-        for name in silent {
-            oncue_log::say!("{name} does not answer, so its shards go on as if its disk were lost");
-        }
-        Ok(())
-    }
-
-    fn make(
-        &self,
-        servers: &[String],
-        goal: Goal,
-        edit: impl FnOnce(&MapSource) -> Result<Arc<ShardMap>, oncue_fleet::Error>,
-    ) -> Result<String> {
-        let (source, first_look) = open_and_survey(&self.map)?;
+    fn make(&self, servers: &[String], goal: Goal, order: &Order) -> Result<String> {
+        let (source, mut look) = open_and_survey(&self.map)?;
         let before = source.latest();
-        edit(&source)?;
-        if !matches!(goal, Goal::Added) {
-            self.write_off_the_silent(&source, servers, &first_look)?;
+        // To release a silent server is the operator's word that it is dead, but a busy one can
+        // miss a call.
+        if !look.servers.is_empty() && order.leavers().iter().any(|it| look.misses(it)) {
+            look = survey(&self.map, &before).with_earlier(look);
         }
+        give(&source, order, &look)?;
         let version = source.latest().version;
         if let (Goal::Replaced(_), [old]) = (goal, servers)
             && before.server_index(old).is_err()

@@ -74,6 +74,9 @@ fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
     let under_way =
         Stage::UnderWay(format!("replicas on {server}: {count}; moves under way: {moves}"));
     match (goal, &map.servers[index].state) {
+        (Goal::Added, ServerState::Filling) if map.servers[index].recorder_only => Stage::Done(
+            format!("{server} is a recorder; start it now, and it counts once it has caught up"),
+        ),
         (Goal::Added, ServerState::Active) if map.servers[index].recorder_only => Stage::Done(
             format!("{server} is a recorder; start it now, since shards may depend on it"),
         ),
@@ -86,6 +89,9 @@ fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
         (Goal::Added, ServerState::Filling | ServerState::Gone)
         | (Goal::Drained, ServerState::Draining | ServerState::ReplacedBy(_)) => under_way,
         (Goal::Replaced(heir), ServerState::ReplacedBy(name)) if name == heir => under_way,
+        (Goal::Replaced(heir), _) if map.addenda.heirs.get(server).is_some_and(|it| it == heir) => {
+            Stage::UnderWay(format!("waiting for {heir}"))
+        }
         (_, state) => {
             let state = match state {
                 ServerState::Active | ServerState::Filling => "active".into(),
@@ -103,7 +109,8 @@ fn obstacle(map: &ShardMap, survey: &Survey) -> String {
         return denial.to_string();
     }
     let without_room = steward::replicas_without_room(map, survey).into_iter().next();
-    if let Some(line) = steward::unshared_file(map, survey).or(without_room) {
+    let newcomer = steward::waiting_newcomers(map, survey).into_iter().next();
+    if let Some(line) = steward::unshared_file(map, survey).or(without_room).or(newcomer) {
         return line;
     }
     let awaited = map.servers.iter().filter(|server| server.state.takes_shards());

@@ -37,8 +37,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     if survey.servers.is_empty() {
         survey.check_allowed()?;
     }
-    let is_silent =
-        |it: &&ServerEntry| !survey.hears(&it.name) && !survey.denials.contains_key(&it.name);
+    let is_silent = |it: &&ServerEntry| survey.misses(&it.name);
     let silences = silences::examine(&Vec::from_iter(map.servers.iter().filter(is_silent)));
     // With the wrong secret every server is silent, and nothing can be said of any.
     let may_be_secret = |(_, why): &&(_, Silence)| match why {
@@ -84,13 +83,16 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(steward::unsaved_map(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
     let exposed = steward::shards_without_recorders(&map, &survey);
-    lines.extend(exposed.clone());
+    let fatal_domains = steward::fatal_domains(&map);
+    lines.extend(exposed.iter().chain(&fatal_domains).cloned());
+    lines.extend(steward::waiting_newcomers(&map, &survey));
     lines.extend(read_copies);
     lines.extend(steward::absent_servers(&map, &survey).filter(|_| is_sure));
     let short = describe_shards(&map, &survey, &mut lines);
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
-    ensure!(exposed.is_none(), "too few recorders answer");
+    ensure!(exposed.is_none(), "too few recorders answer, or are sound");
+    ensure!(fatal_domains.is_none(), "the loss of one failure domain would stop shards");
     // Its shards serve now, but none would after a power cut.
     ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
     Ok(())

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use oncue::Config;
 use oncue_cache::{ServerEntry, newest_format};
-use oncue_fleet::steward::Survey;
+use oncue_fleet::steward::{Order, Survey};
 
 use crate::flags::MapFlag;
 use crate::node;
@@ -28,9 +28,6 @@ pub(super) fn run(flag: &MapFlag) -> Result<String> {
         "these servers are silent, or cannot read format {format}: {behind}. Nothing was changed; \
          run this release on each, or drain it"
     );
-    source.edit(|map| {
-        map.format = Some(format);
-        Ok(())
-    })?;
+    super::give(&source, &Order::Upgrade(format), &survey)?;
     Ok(format!("the store writes format {format} once its servers have this map"))
 }

@@ -19,6 +19,7 @@ use super::peers::{Peers, Scatter};
 use super::plan::Deed;
 use super::survey::{Ages, Survey};
 use super::traffic::Traffic;
+use super::{outlook, succession};
 
 /// From this many tenths of its memory, a server is spared although another must gain a peer.
 const NEARLY_FULL_TENTHS: u64 = 9;
@@ -123,7 +124,12 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
         }
     }
     let bundles = placer.bundles();
-    let filling = placer.map.servers.iter().positions(|it| it.state == ServerState::Filling);
+    let filling = placer
+        .map
+        .servers
+        .iter()
+        .positions(|it| it.state == ServerState::Filling && !it.recorder_only);
+    let filling = filling.filter(|&it| !succession::is_heir(placer.map, it));
     let (sated, hungry): (Vec<_>, Vec<_>) =
         filling.collect_vec().into_iter().partition(|&it| placer.fill(it, &bundles, ages));
     let is_receiving = |&server: &usize| placer.traffic.to(server) > 0;
@@ -142,7 +148,8 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
         let is_done =
             !placer.loads.is_starved(server) || are_all_fed && placer.fill(server, &bundles, ages);
         if is_done && placer.has_settled(server) {
-            placer.map.set_state(server, ServerState::Active);
+            // Otherwise a later round asks again.
+            drop(outlook::activate(placer.map, survey, server));
         }
     }
 }
@@ -181,7 +188,8 @@ pub fn replicas_without_room(map: &ShardMap, survey: &Survey) -> Vec<String> {
             placer.bytes(seat).div_ceil(1 << 20)
         )
     };
-    let filling = map.servers.iter().filter(|it| it.state == ServerState::Filling);
+    let filling =
+        map.servers.iter().filter(|it| it.state == ServerState::Filling && !it.recorder_only);
     let unfilled = filling
         .filter(|it| survey.lacks_disk(&it.name))
         .map(|it| format!("{} cannot be filled: its disk is full; free space on it", it.name));
@@ -437,12 +445,9 @@ impl<'a> Placer<'a> {
 
     /// Whether a server that wants no more can be called active.
     fn has_settled(&self, server: usize) -> bool {
-        let would_lack_a_recorder = self.map.is_one_short_of_quorum()
-            && super::awaited_by_a_recorder(self.map, self.survey).is_some();
         self.traffic.to(server) == 0
             && !self.is_shedding(server)
             && !self.could_part_a_moving_shard(server)
-            && !would_lack_a_recorder
     }
 
     /// The best first.

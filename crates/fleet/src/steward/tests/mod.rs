@@ -8,6 +8,7 @@ mod home;
 mod quorum;
 mod repair;
 mod scale;
+mod search;
 mod stopping;
 
 use std::collections::{BTreeMap, BTreeSet};

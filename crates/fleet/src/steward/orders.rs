@@ -1,0 +1,130 @@
+//! An operator's changes to the servers, as a function of the map and a survey.
+
+use oncue_cache::{ServerEntry, ServerState, ShardMap};
+
+use super::outlook::{self, Verdict};
+use super::survey::Survey;
+use super::{sharing, succession};
+use crate::{Error, edits, invalid};
+
+const RULES_FOR_THREE: &str = "three servers are left, so `shard trust` may not stop two replicas \
+    that are cut off, and two old disks can go unnoticed; add a server, or a small `--recorder`";
+
+/// A command that changes which servers a cluster counts on.
+#[derive(Clone, Debug)]
+pub enum Order {
+    /// See [`edits::add`].
+    Add(Vec<ServerEntry>),
+    /// See [`edits::drain`].
+    Drain(Vec<String>),
+    /// Replaces the server of this name, at once if it is silent, and otherwise once its heir is
+    /// fit to take over.
+    Replace(String, ServerEntry),
+    /// See [`edits::remove`].
+    Remove(String),
+    /// Raises the format to this.
+    Upgrade(u32),
+}
+
+impl Order {
+    /// The servers that it takes away.
+    pub fn leavers(&self) -> &[String] {
+        match self {
+            Self::Drain(names) => names,
+            Self::Replace(name, _) | Self::Remove(name) => std::slice::from_ref(name),
+            Self::Add(_) | Self::Upgrade(_) => &[],
+        }
+    }
+
+    /// Changes the map, and returns what the operator must be told. It fails, and changes nothing,
+    /// if that would stop a shard that serves. But a server that is silent can always be released,
+    /// since that may be all that other shards wait for.
+    pub fn carry_out(&self, map: &mut ShardMap, survey: &Survey) -> Result<Vec<String>, Error> {
+        // Nothing could be judged.
+        survey.check_allowed()?;
+        let (mut after, mut warnings) = (map.clone(), Vec::new());
+        self.edit(&mut after, survey)?;
+        // Silence says nothing if no other server answers.
+        let silent = self.leavers().iter().filter(|it| survey.misses(it));
+        for name in
+            silent.filter(|it| !survey.servers.is_empty() && edits::write_off(&mut after, it))
+        {
+            warnings.push(format!(
+                "{name} does not answer, so its shards go on as if its disk were lost"
+            ));
+        }
+        let Verdict { stops, exposes } = outlook::judge(map, &after, survey);
+        let are_all_silent = self.leavers().iter().map(|it| survey.misses(it)).min() == Some(true);
+        if let Some(stops) = stops.as_ref().filter(|_| !are_all_silent) {
+            return Err(invalid(format!(
+                "{stops}; start, mend or replace those first. Nothing was changed"
+            )));
+        }
+        warnings.extend(stops.into_iter().chain(exposes));
+        warnings.extend(weakenings(map, &after));
+        *map = after;
+        Ok(warnings)
+    }
+
+    fn edit(&self, map: &mut ShardMap, survey: &Survey) -> Result<(), Error> {
+        let will_be_finished = can_stewards_finish(map, survey);
+        let newcomers = match self {
+            Self::Add(servers) => {
+                servers.iter().try_for_each(|it| edits::add(map, it))?;
+                servers
+            }
+            Self::Replace(old, new) => {
+                let has_duties = map.unreleased().any(|it| it.name == *old) && !survey.misses(old);
+                let is_active =
+                    |it: &ServerEntry| it.name == new.name && it.state == ServerState::Active;
+                let is_at_work = map.servers.iter().any(is_active) && survey.hears(&new.name);
+                match has_duties && !is_at_work && will_be_finished {
+                    true => edits::name_heir(map, old, new)?,
+                    false => edits::replace(map, old, new)?,
+                }
+                std::slice::from_ref(new)
+            }
+            Self::Drain(names) => return names.iter().try_for_each(|it| edits::drain(map, it)),
+            Self::Remove(name) => return edits::remove(map, name),
+            &Self::Upgrade(format) => {
+                edits::upgrade(map, format);
+                return Ok(());
+            }
+        };
+        // Nobody else would ever have such a recorder count.
+        for server in newcomers.iter().filter(|_| !will_be_finished) {
+            let index = map.server_index(&server.name)?;
+            if map.servers[index].recorder_only {
+                map.set_state(index, ServerState::Active);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Those of release 0.2.0 cannot, and neither can any that has its own copy of the map.
+fn can_stewards_finish(map: &ShardMap, survey: &Survey) -> bool {
+    let stewards = map.stewards().into_iter().map(|it| &map.servers[it].name);
+    let are_new =
+        stewards.filter(|it| survey.hears(it)).map(|it| survey.recordings.contains_key(it));
+    are_new.min() == Some(true) && sharing::do_any_share(map, survey)
+}
+
+/// What the cluster gives up, by the time that the stewards have finished the change.
+fn weakenings(before: &ShardMap, after: &ShardMap) -> Vec<String> {
+    let [settled_before, settled] = [before, after].map(succession::once_finished);
+    let has_lost = |rule: fn(&ShardMap) -> bool| rule(before) && !(rule(after) && rule(&settled));
+    let mut lines = Vec::new();
+    if has_lost(ShardMap::has_recorder_quorum) {
+        lines.push(RULES_FOR_THREE.into());
+    } else if has_lost(ShardMap::is_large) {
+        lines.push(
+            "under 20 servers count, so a start after a power cut waits for every recorder".into(),
+        );
+    }
+    let has_grown = after.servers.len() > before.servers.len();
+    let is_news =
+        |it: &String| has_grown || outlook::fatal_domains(&settled_before).as_ref() != Some(it);
+    lines.extend(outlook::fatal_domains(&settled).filter(is_news));
+    lines
+}

@@ -1,0 +1,92 @@
+//! Heirs and new recorders. The cluster comes to depend on neither before it is fit for that.
+
+use oncue_cache::{ServerEntry, ServerState, ShardMap};
+
+use super::outlook;
+use super::plan::Deed;
+use super::survey::Survey;
+use crate::edits;
+
+/// Releases each server whose heir can take over, and has each new recorder count that is sound.
+pub(super) fn advance(map: &mut ShardMap, survey: &Survey, deeds: &mut Vec<Deed>) {
+    // Release 0.2.0 or an editor may have changed either of them.
+    edits::forget_void_heirs(map);
+    for old in Vec::from_iter(map.addenda.heirs.keys().cloned()) {
+        if hand_over(map, survey, &old).is_ok() {
+            deeds.push(Deed::Routine(format!("{old} hands over to its heir")));
+        }
+    }
+    for index in new_recorders(map) {
+        if take_up(map, survey, index).is_ok() {
+            deeds.push(Deed::Routine(format!("{} is a recorder", map.servers[index].name)));
+        }
+    }
+}
+
+/// A line for each replacement and each new recorder that waits, with the reason.
+pub fn waiting_newcomers(map: &ShardMap, survey: &Survey) -> Vec<String> {
+    let heirs = map.addenda.heirs.iter().filter_map(|(old, heir)| {
+        let why = hand_over(&mut map.clone(), survey, old).err()?;
+        Some(format!("{old} keeps its duties until {heir} can take over; {why}"))
+    });
+    let recorders = new_recorders(map).into_iter().filter_map(|index| {
+        let why = take_up(&mut map.clone(), survey, index).err()?;
+        Some(format!("{} is not yet active as a recorder; {why}", map.servers[index].name))
+    });
+    heirs.chain(recorders).collect()
+}
+
+/// Whether a server is kept for the replicas of the one that it replaces.
+pub(super) fn is_heir(map: &ShardMap, server: usize) -> bool {
+    let name = &map.servers[server].name;
+    map.servers.iter().any(|old| match &old.state {
+        ServerState::ReplacedBy(heir) => heir == name,
+        state => state.takes_shards() && map.addenda.heirs.get(&old.name) == Some(name),
+    })
+}
+
+/// The servers' states once every newcomer has started, and all has gone well.
+pub(super) fn once_finished(map: &ShardMap) -> ShardMap {
+    let mut finished = map.clone();
+    for server in &mut finished.servers {
+        if let Some(heir) = map.addenda.heirs.get(&server.name) {
+            server.state = ServerState::ReplacedBy(heir.clone());
+        } else if server.state == ServerState::Filling {
+            server.state = ServerState::Active;
+        }
+    }
+    finished
+}
+
+/// Only an operator releases a server that is silent, since that may be cut off and give warrants.
+fn hand_over(map: &mut ShardMap, survey: &Survey, old: &str) -> Result<(), String> {
+    let heir = map.servers.iter().find(|it| map.addenda.heirs.get(old) == Some(&it.name));
+    let heir = heir.cloned().ok_or("that is not in the map")?;
+    check_heard(survey, &heir)?;
+    if !survey.hears(old) {
+        return Err(format!(
+            "{old} does not answer, so start it, or run `oncue cluster replace` again if it is \
+             dead for good"
+        ));
+    }
+    outlook::edit_if_harmless(map, survey, |map| edits::replace(map, old, &heir))
+}
+
+fn new_recorders(map: &ShardMap) -> Vec<usize> {
+    let waits = |it: &ServerEntry| {
+        it.recorder_only
+            && it.state == ServerState::Filling
+            && !map.addenda.heirs.values().any(|heir| *heir == it.name)
+    };
+    (0..map.servers.len()).filter(|&it| waits(&map.servers[it])).collect()
+}
+
+fn take_up(map: &mut ShardMap, survey: &Survey, index: usize) -> Result<(), String> {
+    check_heard(survey, &map.servers[index])?;
+    outlook::activate(map, survey, index)
+}
+
+fn check_heard(survey: &Survey, ServerEntry { name, .. }: &ServerEntry) -> Result<(), String> {
+    let silence = || format!("no answer from {name}; start it with `oncue serve`");
+    survey.hears(name).then_some(()).ok_or_else(silence)
+}
