@@ -112,8 +112,9 @@ pub fn add_cache(map: &mut ShardMap, cache: CacheEntry) -> Result<(), Error> {
                     cache.name
                 )));
             }
+            let before = map.clone();
             map.caches.push(cache);
-            Ok(())
+            Ok(map.check_load(Some(&before))?)
         }
     }
 }

@@ -6,6 +6,7 @@ mod change;
 mod check;
 mod copies;
 mod evidence;
+mod load;
 mod moves;
 mod server;
 mod spread;

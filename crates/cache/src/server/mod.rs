@@ -355,6 +355,7 @@ impl Server {
             && !self.needs_restart()
             && !self.shared.copies.is_warming()
             && self.has_disk_room()
+            && !self.cannot_save_records()
             && self.stalled_shards().next().is_none()
             && members.all(|slot| status::is_ready(&self.shared, &slot))
     }
@@ -380,6 +381,11 @@ impl Server {
     /// Whether its disk has room for writes other than deletes.
     pub fn has_disk_room(&self) -> bool {
         self.shared.disk_verdict.load().has_room
+    }
+
+    /// Whether it is a recorder whose disk has long taken no records, so that it gives no warrant.
+    pub fn cannot_save_records(&self) -> bool {
+        self.shared.vouching.lock().cannot_save(crate::now())
     }
 
     /// Whether it waits for etcd, and has reason to think that its copy of the map is old.

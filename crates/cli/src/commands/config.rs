@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use oncue::Cores;
 use oncue_cache::{ServerEntry, ShardMap};
+use oncue_fleet::steward;
 
 use super::cluster::{RecorderFlag, SERVER_SYNTAX, parse_future_server};
 use super::serve;
@@ -47,9 +48,11 @@ pub(crate) fn run(command: Command) -> Result<()> {
             );
             hold_places(&mut servers);
             let map = cache.map(servers);
+            map.check_load(None)?;
             super::cache::warn_of_small_shards(&map.caches[0]);
             map.save(&file)?;
-            describe_weak_domain(&map).inspect(|warning| oncue_log::say!("warning: {warning}"));
+            let weakness = describe_weak_domain(&map).or_else(|| steward::fatal_domains(&map));
+            weakness.inspect(|warning| oncue_log::say!("warning: {warning}"));
             let found = format!("oncue cluster found --map {}", file.display());
             Ok(writeln!(
                 std::io::stdout(),

@@ -37,7 +37,7 @@ impl Order {
     }
 
     /// Changes the map, and returns what the operator must be told. It fails, and changes nothing,
-    /// if that would stop a shard that serves. But a server that is silent can always be released,
+    /// if that would stop a shard that serves, or overload a server. But a server that is silent can always be released,
     /// since that may be all that other shards wait for.
     pub fn carry_out(&self, map: &mut ShardMap, survey: &Survey) -> Result<Vec<String>, Error> {
         // Nothing could be judged.
@@ -59,6 +59,9 @@ impl Order {
             return Err(invalid(format!(
                 "{stops}; start, mend or replace those first. Nothing was changed"
             )));
+        }
+        if !are_all_silent {
+            after.check_load(Some(map))?;
         }
         warnings.extend(stops.into_iter().chain(exposes));
         warnings.extend(weakenings(map, &after));

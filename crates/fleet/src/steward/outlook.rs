@@ -35,8 +35,14 @@ enum CaughtUp {
 struct Backing {
     /// The recorders that would give a warrant, less those that must.
     spare: isize,
-    /// What ails the others.
-    causes: Vec<String>,
+    /// The names of the others, each with what ails it.
+    ailing: Vec<(String, String)>,
+}
+
+impl Backing {
+    fn causes(&self) -> Vec<String> {
+        self.ailing.iter().map(|(name, trouble)| format!("the recorder {name} {trouble}")).collect()
+    }
 }
 
 /// Says what would come of changing the map `before`, which `survey` is of, to `after`.
@@ -64,7 +70,7 @@ pub(super) fn judge(before: &ShardMap, after: &ShardMap, survey: &Survey) -> Ver
             it.spare < 0 && now(shard, caught_up).is_none_or(|now| it.spare < now.spare)
         };
         harmed.extend(
-            then(shard, caught_up).filter(is_worse).map(|it| [troubles, it.causes].concat()),
+            then(shard, caught_up).filter(is_worse).map(|it| [troubles, it.causes()].concat()),
         );
     }
     Verdict {
@@ -114,9 +120,11 @@ pub(super) fn activate(map: &mut ShardMap, survey: &Survey, index: usize) -> Res
 pub fn shards_without_recorders(map: &ShardMap, survey: &Survey) -> Option<String> {
     let backing = backing(map, (map, survey));
     let all = all_shards(map).filter_map(|shard| backing(shard, CaughtUp::Soon));
-    let exposed = Vec::from_iter(all.filter(|it| it.spare < 0).map(|it| it.causes));
-    describe("shards that stop if they lack a replica, for want of a recorder", &exposed)
-        .map(|line| line + "; start, mend or drain each such recorder")
+    let exposed = Vec::from_iter(all.filter(|it| it.spare < 0));
+    let names = exposed.iter().flat_map(|it| &it.ailing).map(|it| &it.0).unique().join(", ");
+    let what = "shards that stop if they lack a replica, for want of a recorder";
+    let line = describe(what, &Vec::from_iter(exposed.iter().map(Backing::causes)))?;
+    Some(if names.is_empty() { line } else { format!("{line}; mend, start or drain {names}") })
 }
 
 /// A line for the operator, if the loss of one failure domain would leave some shards two replicas
@@ -201,13 +209,13 @@ fn backing<'a>(
                 _ if is_sure(recorder) || may_yet && can_catch_up() => return None,
                 _ => "has not caught up".into(),
             };
-            Some(format!("the recorder {name} {trouble}"))
+            Some((name.clone(), trouble))
         };
-        let mut causes = Vec::from_iter(recorders.iter().filter_map(trouble));
-        let spare = (recorders.len() - causes.len()).cast_signed() - quorum.cast_signed();
+        let mut ailing = Vec::from_iter(recorders.iter().filter_map(trouble));
+        let spare = (recorders.len() - ailing.len()).cast_signed() - quorum.cast_signed();
         let missed = gone.iter().filter(|_| recorders.is_empty());
-        causes.extend(missed.map(|it| format!("the recorder {} is gone", it.name)));
-        Some(Backing { spare, causes })
+        ailing.extend(missed.map(|it| (it.name.clone(), "is gone".into())));
+        Some(Backing { spare, ailing })
     }
 }
 

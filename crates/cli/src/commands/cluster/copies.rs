@@ -33,6 +33,9 @@ pub(super) fn run(Arguments { copies, cache: names, map }: &Arguments) -> Result
     set(&mut after)?;
     // Fewer copies are the remedy for a lack of memory, so they are never refused.
     let adds_any = before.caches.iter().filter(is_meant).any(|it| it.copies() < (*copies).into());
+    if adds_any {
+        survey.check_allowed()?;
+    }
     if let Some(lack) = steward::copies_without_room(&after, &survey).filter(|_| adds_any) {
         bail!("{lack}. Nothing was changed");
     }

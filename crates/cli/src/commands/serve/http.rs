@@ -72,8 +72,10 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
             "{cache}/{shard} cannot commit its writes; check its other servers and the network\n"
         )
     });
+    let unsaved = "it cannot save its records of other shards; check its disk\n";
+    let unsaved = server.cannot_save_records().then(|| unsaved.into());
     let far = server.too_far().map(|it| it + "\n");
-    let reasons = far.into_iter().chain(doubt).chain(full).chain(stalled);
+    let reasons = far.into_iter().chain(doubt).chain(full).chain(unsaved).chain(stalled);
     Err(unavailable(reasons.chain(troubled.map(|it| format!("{it}\n"))).collect()))
 }
 

@@ -70,7 +70,9 @@ impl Folder {
         } else {
             let entry = |(index, node)| ServerEntry::new(server_name(index), server_address(node));
             let servers = nodes.iter().enumerate().map(entry).collect();
-            ShardMap { repair_after_seconds: Some(REPAIR_AFTER_SECONDS), ..cache.map(servers) }
+            let map = cache.map(servers);
+            map.check_load(None)?;
+            ShardMap { repair_after_seconds: Some(REPAIR_AFTER_SECONDS), ..map }
         };
         let folder = self.path.display();
         ensure!(

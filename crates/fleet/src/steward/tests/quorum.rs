@@ -67,9 +67,9 @@ fn three_servers_of_which_one_is_gone_do_not_come_to_need_the_one_that_is_added(
     assert_eq!((fleet.held_by("s2"), fleet.state("s5")), (0, &ServerState::Active));
 }
 
-/// `s2` is given up under the rules for three, so at first only its replicas make it count.
+/// `s2` is given up under the rules for three, so the repair of its replicas changes no rule.
 #[test]
-fn a_server_that_was_gone_before_the_fourth_was_filled_goes_on_counting() {
+fn a_server_that_was_gone_before_the_fourth_was_filled_counts_once_it_is_filled_again() {
     let mut fleet = Fleet::new(4, 4);
     fleet.down.insert("s2".into());
     edits::drain(&mut fleet.map, "s3").unwrap();
@@ -79,10 +79,27 @@ fn a_server_that_was_gone_before_the_fourth_was_filled_goes_on_counting() {
     fleet.down.clear();
     fleet.unready.insert("s2".into(), 0);
     fleet.map.set_state(3, ServerState::Active);
-    fleet.run_with_quorum(60, true);
-    fleet.unready.clear();
-    fleet.run_with_quorum(60, true);
-    assert_eq!(*fleet.state("s2"), ServerState::Active);
+    let mut rules = Vec::new();
+    for second in 0..120 {
+        rules.push(fleet.map.has_recorder_quorum());
+        fleet.unready.retain(|_, _| second < 60);
+        fleet.run(1);
+    }
+    rules.dedup();
+    assert_eq!((rules, fleet.state("s2")), (vec![false, true], &ServerState::Active));
+}
+
+#[test]
+fn a_fourth_server_that_dies_as_it_is_filled_never_counts() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.make_shards_large();
+    fleet.capacities.insert("s3".into(), fleet.capacity("s0"));
+    edits::add(&mut fleet.map, &server(3, 4)).unwrap();
+    fleet.run_with_quorum(2, false);
+    assert!(fleet.held_by("s3") > 0);
+    fleet.down.insert("s3".into());
+    fleet.run_with_quorum(REPAIR_SECONDS + 60, false);
+    assert_eq!((fleet.held_by("s3"), fleet.state("s3")), (0, &ServerState::Gone));
 }
 
 #[test]
@@ -92,7 +109,8 @@ fn a_server_that_was_gone_before_the_format_was_raised_goes_on_counting() {
     fleet.down.insert("s2".into());
     fleet.run_with_quorum(REPAIR_SECONDS + 10, false);
     assert_eq!(*fleet.state("s2"), ServerState::Gone);
-    (fleet.map.format, fleet.are_fills_slow) = (Some(13), false);
+    edits::upgrade(&mut fleet.map, 13);
+    fleet.are_fills_slow = false;
     fleet.run_with_quorum(60, true);
     assert_eq!(fleet.held_by("s2"), 0);
 }
