@@ -117,6 +117,22 @@ fn a_handed_epoch_outlasts_a_restart_and_makes_older_copies_of_the_folder_suspec
     }
 }
 
+/// The request is that of `0d5881fc`, which takes a map file to need no warrants.
+#[test]
+fn a_can_stop_that_names_no_format_gets_no_reservation() {
+    let cluster = beside_recorders(1);
+    let (client, map) = (cluster.client().with_timeout(WARRANT_WAIT), &cluster.map);
+    let request = oncue_store::encode(&((&map.cluster, "s0"), None::<admin::Receipt>));
+    let method = oncue::Method::raw_write(oncue::STORE_SERVICE, "reserve");
+    let shard = client.shard(&[map.servers[0].address]).unwrap();
+    wait_until("it is denied", || {
+        let answer = block_on(client.call(&shard, method, request.clone().into())).into_result();
+        answer.is_err_and(|it| it.to_string().contains("too old"))
+    });
+    let reserve = || block_on(admin::reserve(&client, &map.cluster, &map.servers[0])).into_result();
+    wait_until("this release gets one", || matches!(reserve(), Ok(Some(_))));
+}
+
 #[test]
 fn only_an_upgraded_map_has_a_recorder_without_data_and_none_gives_it_a_shard() {
     let mut map = Cluster::stopped(4, 4, |_| {}).map;
@@ -128,7 +144,9 @@ fn only_an_upgraded_map_has_a_recorder_without_data_and_none_gives_it_a_shard() 
     map.servers[3].state = ServerState::Draining;
     let again = oncue_cache::ServerEntry::new("s3", map.servers[3].address);
     oncue_fleet::edits::add(&mut map, &again).unwrap();
-    assert!(map.has_recorder_quorum() && map.servers[3].recorder_only);
+    assert!(map.servers[3].recorder_only && !map.has_recorder_quorum());
+    map.set_state(3, ServerState::Active);
+    assert!(map.has_recorder_quorum());
     map.format = Some(12);
     assert!(map.check().unwrap_err().to_string().contains("oncue cluster upgrade"));
 }

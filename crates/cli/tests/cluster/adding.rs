@@ -9,7 +9,7 @@ use oncue_fleet::{MapSource, edits};
 use oncue_testing::wait_until;
 use pollster::block_on;
 
-use crate::support::{Cluster, kill, printed, respawn, run};
+use crate::support::{Cluster, expect_refusal, kill, oncue, printed, respawn, run};
 
 /// Leaves `added` as a command does that ends once the first of two shards has formed.
 fn add_half(cluster: &Cluster, class: Class) -> ShardMap {
@@ -69,6 +69,18 @@ fn no_cache_is_added_beside_a_silent_server_or_with_too_few_replicas() {
     source.edit(add).unwrap();
     let status = String::from_utf8(run(&cluster, "cluster status --timeout-ms 2000").stdout);
     assert!(status.unwrap().contains("added was added with too few replicas"));
+}
+
+#[test]
+fn no_cache_is_made_that_would_overload_the_servers() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    expect_refusal(run(&cluster, "cache add pages --shards 12000"), "the limit is 1000");
+    assert_eq!(ShardMap::load(Path::new(&cluster.map)).unwrap().caches.len(), 1);
+    let path = folder.path().join("new.toml");
+    let words = ["config", "map", "--shards=1001", path.to_str().unwrap(), "s0=10.0.0.1:1"];
+    expect_refusal(oncue(&words), "the limit is 1000");
+    assert!(!path.exists());
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Instant;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
+use oncue_cache::ShardMap;
 use oncue_cache::admin::RESERVATION_TIME;
 use oncue_faults::Volume;
 use oncue_rig::Scratch;
@@ -135,6 +136,29 @@ fn a_follower_cannot_stop_while_the_other_is_away() {
         (fault == SIGSTOP).then(|| signal(away, SIGCONT));
     }
     assert!(String::from_utf8_lossy(&can_stop("s9").stderr).contains("s9"));
+}
+
+/// The caller's copy of the map has a wrong address, which cuts only that caller off.
+#[test]
+fn a_server_that_its_peers_hear_is_not_taken_for_dead() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "4"]);
+    let (path, mut map) =
+        (folder.path().join("copy.toml"), ShardMap::load(cluster.map.as_ref()).unwrap());
+    map.servers[2].address.set_port(9);
+    let run = |words: &[&str]| {
+        map.save(&path).unwrap();
+        let output = oncue(&[words, &["--map", path.to_str().unwrap()]].concat());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    wait_until("it says so", || {
+        run(&["cluster", "can-stop", "s2"]).contains("s2 answers its peers")
+    });
+    wait_until("it is drained", || {
+        run(&["cluster", "drain", "s2", "--no-wait"]).contains("so it is not written off")
+    });
+    let drained = &ShardMap::load(&path).unwrap().servers[2];
+    assert!(drained.is_released() && !drained.is_written_off);
 }
 
 #[test]

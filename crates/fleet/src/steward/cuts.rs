@@ -1,4 +1,4 @@
-//! Whether the servers that a shard would be left with can reach each other.
+//! Whether servers reach each other, which a caller cannot tell by whom it hears itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,6 +6,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use oncue::Client;
 use oncue_cache::{ServerEntry, ShardMap, admin};
+
+use super::health;
+use super::survey::Survey;
 
 /// A server that is busy refuses at once.
 const ATTEMPTS: usize = 2;
@@ -49,4 +52,25 @@ pub(super) async fn shards_that_fall_apart(
         )
     };
     pairs.into_iter().map(explain).collect()
+}
+
+/// Those of these silent servers that answer their peers, and so are cut off only from this caller.
+pub(super) async fn heard_by_peers(
+    client: &Client,
+    (map, survey): (&ShardMap, &Survey),
+    silent: &[&str],
+    time: Duration,
+) -> BTreeSet<String> {
+    let mut questions = BTreeMap::<usize, Vec<&str>>::new();
+    for name in silent {
+        // One that has no shards is asked after by the stewards.
+        let peers = BTreeSet::from_iter(health::peers_of(map, name).chain(map.stewards()));
+        let heard = peers.into_iter().filter(|&it| survey.hears(&map.servers[it].name));
+        heard.for_each(|peer| questions.entry(peer).or_default().push(name));
+    }
+    let ask = async |(peer, names): (usize, Vec<&str>)| {
+        let answer = admin::reach(client, (&map.cluster, &map.servers[peer]), &names, time / 2);
+        answer.await.into_result().unwrap_or_default()
+    };
+    join_all(questions.into_iter().map(ask)).await.into_iter().flatten().collect()
 }

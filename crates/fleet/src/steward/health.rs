@@ -48,12 +48,11 @@ pub async fn reasons_not_to_stop(
              get a turn; ask again in 15 s"
         )];
     }
-    let involved = shards_of(map, name).flat_map(|(cache, shard)| holders(cache, shard));
     let needs_warrants = map.warrant_need() == WarrantNeed::Always;
     let recorders = if needs_warrants { map.recorders() } else { Vec::new() };
     // Any shard may depend on a recorder.
     let asks_all = !is_reserved || recorders.contains(&index);
-    let involved = BTreeSet::from_iter(involved.chain([index]).chain(recorders));
+    let involved = BTreeSet::from_iter(peers_of(map, name).chain([index]).chain(recorders));
     // If it does not say what it holds, only the others can show that this map is old.
     let asked = (0..map.servers.len()).filter(|server| asks_all || involved.contains(server));
     let servers: Vec<_> = asked.map(|server| &map.servers[server]).collect();
@@ -73,6 +72,13 @@ pub async fn reasons_not_to_stop(
     } else if reasons.is_empty() && is_reserved {
         reasons =
             cuts::shards_that_fall_apart(&client, map, pairs_left(map, &survey, name), time).await;
+    } else if reasons.is_empty()
+        && !cuts::heard_by_peers(&client, (map, &survey), &[name], time).await.is_empty()
+    {
+        // Only a server that is lost already may pass unreserved.
+        reasons.push(format!(
+            "{name} answers its peers, but not this caller; check the way to it, and its address"
+        ));
     }
     if reasons.is_empty() && is_reserved && needs_warrants {
         let stays = |server: &str| {
@@ -185,6 +191,11 @@ fn unlisted_shards(map: &ShardMap, survey: &Survey, name: &str) -> BTreeSet<Stri
         format!("{cache}/{shard} is on {name}, which this map does not show; {GET_THE_LATEST}")
     };
     survey.servers.values().flatten().filter(is_unlisted).map(explain).collect()
+}
+
+/// The servers of the shards that the server `name` has a part in, with repeats.
+pub(super) fn peers_of(map: &ShardMap, name: &str) -> impl Iterator<Item = usize> {
+    shards_of(map, name).flat_map(|(cache, shard)| holders(cache, shard))
 }
 
 /// A shard's servers in the map, and the one that it is moving to.

@@ -65,6 +65,10 @@ impl Order {
         }
         warnings.extend(stops.into_iter().chain(exposes));
         warnings.extend(weakenings(map, &after));
+        let runs = |it| {
+            format!("{it} answers its peers, though not this command, so it is not written off")
+        };
+        warnings.extend(survey.cut_off.iter().map(runs));
         *map = after;
         Ok(warnings)
     }

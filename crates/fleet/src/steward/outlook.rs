@@ -127,23 +127,24 @@ pub fn shards_without_recorders(map: &ShardMap, survey: &Survey) -> Option<Strin
     Some(if names.is_empty() { line } else { format!("{line}; mend, start or drain {names}") })
 }
 
-/// A line for the operator, if the loss of one failure domain would leave some shards two replicas
-/// and too few recorders, even with every other server sound.
+/// A line for the operator, if some shards are in three failure domains, and yet the loss of one
+/// would leave them too few recorders, even with every other server sound.
 pub fn fatal_domains(map: &ShardMap) -> Option<String> {
-    let (warrantors, mut domains) = (map.warrantors(), BTreeSet::new());
-    for (cache, shard) in all_shards(map).filter(|it| needs_recorders(map.has_format_13(), *it)) {
+    let (has_quorum, warrantors) = (map.has_recorder_quorum(), map.warrantors());
+    let mut domains = BTreeSet::new();
+    for (cache, shard) in all_shards(map).filter(|it| needs_recorders(has_quorum, *it)) {
         let (recorders, quorum) = warrantors(&map.roster(cache, shard));
         let members = cache.shards[shard].iter().map(|&it| &map.servers[it]);
+        if members.clone().tuple_combinations().any(|(one, other)| one.shares_domain_with(other)) {
+            continue;
+        }
         let is_fatal = |lost: &&ServerEntry| {
-            let are_lost = |it: &&ServerEntry| it.shares_domain_with(lost);
-            let lost_recorders = recorders.iter().copied().filter(are_lost).count();
-            members.clone().filter(are_lost).count() == 1
-                && lost_recorders > 0
-                && recorders.len() - lost_recorders < quorum
+            let left = recorders.iter().filter(|it| !it.shares_domain_with(lost)).count();
+            left < quorum.min(recorders.len())
         };
         domains.extend(members.clone().filter(is_fatal).filter_map(|it| it.domain.as_deref()));
     }
-    (map.has_recorder_quorum() && !domains.is_empty()).then(|| {
+    (!domains.is_empty()).then(|| {
         format!(
             "the loss of {} would stop shards, since it has one of their replicas and too many of \
              their recorders; add a server, or a small `--recorder`, in another failure domain",

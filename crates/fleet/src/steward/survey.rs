@@ -1,7 +1,7 @@
 //! What the servers say, and for how long things have been so.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -44,6 +44,8 @@ pub struct Survey {
     pub recordings: BTreeMap<String, admin::Recording>,
     /// What each server said that denied this caller its status. It is not among the others.
     pub denials: BTreeMap<String, String>,
+    /// Servers that did not answer, and were [found](Self::ask_after) to answer their peers.
+    pub cut_off: BTreeSet<String>,
 }
 
 impl Survey {
@@ -63,15 +65,15 @@ impl Survey {
         survey
     }
 
-    /// Adds what an earlier survey heard of the servers that this one missed.
-    pub fn with_earlier(mut self, mut earlier: Self) -> Self {
-        earlier.servers.append(&mut self.servers);
-        earlier.capacities.append(&mut self.capacities);
-        earlier.caches.append(&mut self.caches);
-        earlier.maps.append(&mut self.maps);
-        earlier.recordings.append(&mut self.recordings);
-        earlier.denials.append(&mut self.denials);
-        Self { disks: self.disks, skips_disks: self.skips_disks, ..earlier }
+    /// Makes sure of those of these servers that it has missed. A busy one can miss a call, and the
+    /// caller may be the one that is cut off, so it asks them again, and then their peers.
+    pub fn ask_after(&mut self, client: &Client, map: &ShardMap, names: &[String]) {
+        let named = Vec::from_iter(map.servers.iter().filter(|it| names.contains(&it.name)));
+        block_on(self.ask_the_silent(client, map, &named, CALL_TIME));
+        let silent = Vec::from_iter(names.iter().map(String::as_str).filter(|it| self.misses(it)));
+        let (time, survey) = (2 * CALL_TIME, &*self);
+        let client = client.with_timeout(time);
+        self.cut_off = block_on(super::cuts::heard_by_peers(&client, (map, survey), &silent, time));
     }
 
     /// Fills in [`Self::disks`], for those of these servers that were heard.
@@ -102,29 +104,39 @@ impl Survey {
         time: Duration,
     ) -> Self {
         let mut survey = Self::default();
+        survey.ask_the_silent(client, map, servers, time).await;
+        survey
+    }
+
+    async fn ask_the_silent(
+        &mut self,
+        client: &Client,
+        map: &ShardMap,
+        servers: &[&ServerEntry],
+        time: Duration,
+    ) {
         for attempt in 1..=ATTEMPTS {
             let client = client.with_timeout(time * attempt);
-            let silent = servers.iter().filter(|it| !survey.hears(&it.name));
+            let silent = servers.iter().filter(|it| !self.hears(&it.name));
             let calls = silent.map(async |it| (it, admin::report(&client, map, it).await));
             let calls = Vec::from_iter(calls);
             for (server, answer) in call_all(calls, ASKED_AT_ONCE).await {
                 if let Outcome::Response(Err(error)) = &answer
                     && error.kind == ErrorKind::Denied
                 {
-                    survey.denials.insert(server.name.clone(), error.to_string());
+                    self.denials.insert(server.name.clone(), error.to_string());
                 } else if let Ok((replicas, capacity, caches, seen, recording)) =
                     answer.into_result()
                 {
-                    survey.denials.remove(&server.name);
-                    survey.servers.insert(server.name.clone(), replicas);
-                    survey.capacities.insert(server.name.clone(), capacity);
-                    survey.caches.insert(server.name.clone(), caches);
-                    survey.maps.extend(seen.map(|seen| (server.name.clone(), seen)));
-                    survey.recordings.extend(recording.map(|it| (server.name.clone(), it)));
+                    self.denials.remove(&server.name);
+                    self.servers.insert(server.name.clone(), replicas);
+                    self.capacities.insert(server.name.clone(), capacity);
+                    self.caches.insert(server.name.clone(), caches);
+                    self.maps.extend(seen.map(|seen| (server.name.clone(), seen)));
+                    self.recordings.extend(recording.map(|it| (server.name.clone(), it)));
                 }
             }
         }
-        survey
     }
 
     /// Counts a slow disk as one without room. It seems well between its flushes, but a shard that
@@ -205,9 +217,9 @@ impl Survey {
         self.servers.contains_key(server)
     }
 
-    /// Whether the server neither answered nor denied this caller its status.
+    /// Whether the server gave no sign of life, not even a denial.
     pub fn misses(&self, server: &str) -> bool {
-        !self.hears(server) && !self.denials.contains_key(server)
+        !self.hears(server) && !self.denials.contains_key(server) && !self.cut_off.contains(server)
     }
 
     /// Why a shard cannot count on its replica on this server, if it cannot.

@@ -248,10 +248,10 @@ impl Change {
     fn make(&self, servers: &[String], goal: Goal, order: &Order) -> Result<String> {
         let (source, mut look) = open_and_survey(&self.map)?;
         let before = source.latest();
-        // To release a silent server is the operator's word that it is dead, but a busy one can
-        // miss a call.
+        // To release a silent server is the operator's word that it is dead.
         if !look.servers.is_empty() && order.leavers().iter().any(|it| look.misses(it)) {
-            look = survey(&self.map, &before).with_earlier(look);
+            let host = node::calling_host(&before, self.map.secret()?, Config::new)?;
+            look.ask_after(&host.client(), &before, order.leavers());
         }
         give(&source, order, &look)?;
         let version = source.latest().version;

@@ -29,7 +29,8 @@ pub(super) fn wait(flag: &MapFlag, source: &MapSource, server: &str, goal: Goal)
     let host = node::calling_host(&source.latest(), flag.secret()?, Config::new)?;
     let (mut shown, mut shown_at) = (String::new(), Instant::now());
     loop {
-        let line = match source.refresh().map(|map| describe(&map, server, goal)) {
+        let is_running = |map: &ShardMap| Survey::take(&host.client(), map).hears(server);
+        let line = match source.refresh().map(|map| describe(&map, server, goal, is_running)) {
             Ok(Stage::Done(result)) => return Ok(result),
             Ok(Stage::Undone(state)) => bail!(
                 "{server} is {state}: the map was changed meanwhile, by another command or from a \
@@ -57,7 +58,12 @@ enum Stage {
     Undone(String),
 }
 
-fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
+fn describe(
+    map: &ShardMap,
+    server: &str,
+    goal: Goal,
+    is_running: impl Fn(&ShardMap) -> bool,
+) -> Stage {
     let takes_shards =
         |name| map.server_index(name).is_ok_and(|it| map.servers[it].state.takes_shards());
     let Ok(index) = map.server_index(server) else {
@@ -74,11 +80,16 @@ fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
     let under_way =
         Stage::UnderWay(format!("replicas on {server}: {count}; moves under way: {moves}"));
     match (goal, &map.servers[index].state) {
-        (Goal::Added, ServerState::Filling) if map.servers[index].recorder_only => Stage::Done(
-            format!("{server} is a recorder; start it now, and it counts once it has caught up"),
-        ),
+        // It has nothing to be filled with, so a script may start it only after this command.
+        (Goal::Added, ServerState::Filling)
+            if map.servers[index].recorder_only && !is_running(map) =>
+        {
+            Stage::Done(format!(
+                "{server} is a recorder; start it now, and it counts once it has caught up"
+            ))
+        }
         (Goal::Added, ServerState::Active) if map.servers[index].recorder_only => Stage::Done(
-            format!("{server} is a recorder; start it now, since shards may depend on it"),
+            format!("{server} is a recorder; keep it running, since shards may depend on it"),
         ),
         (Goal::Added, ServerState::Active) => {
             Stage::Done(format!("{server} is active, with {count} replicas"))

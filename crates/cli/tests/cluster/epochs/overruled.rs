@@ -186,7 +186,11 @@ fn the_upgrade_ends_etcds_warrants_and_the_commands_say_who_is_missed() {
     story.stop(2, SIGKILL);
     story.outlast_warrants();
     story.await_refusal("cluster can-stop s3", "get no warrant");
-    story.await_refusal("cluster replace s3 s4=127.0.0.1:9 --no-wait", "depend on s3");
+    crate::support::printed(story.run("cluster replace s3 s4=127.0.0.1:9 --no-wait"));
+    story.outlast_warrants();
+    let status = String::from_utf8(story.run("cluster status").stdout).unwrap();
+    assert!(status.contains("s3 keeps its duties until s4 can take over"), "{status}");
+    crate::support::printed(story.run("cluster remove s4"));
     story.stop(3, SIGKILL);
     std::thread::sleep(WARRANT_WAIT);
     story.assert_stands_still_for(story.cluster.connect(0));
@@ -195,5 +199,8 @@ fn the_upgrade_ends_etcds_warrants_and_the_commands_say_who_is_missed() {
     assert!(status.contains("s3 does not answer"), "{status}");
     crate::support::printed(story.run("cluster drain s3 --no-wait"));
     story.outlast_warrants();
-    story.await_refusal("cluster add --recorder r=127.0.0.1:9", "s2 does not answer");
+    crate::support::printed(story.run("cluster add --recorder r=127.0.0.1:9"));
+    story.outlast_warrants();
+    let status = String::from_utf8(story.run("cluster status").stdout).unwrap();
+    assert!(status.contains("r is not yet active as a recorder"), "{status}");
 }

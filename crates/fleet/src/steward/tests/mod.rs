@@ -5,6 +5,7 @@ mod balance;
 mod changes;
 mod disks;
 mod home;
+mod orders;
 mod quorum;
 mod repair;
 mod scale;

@@ -1,6 +1,7 @@
 //! Random commands, repairs and upgrades, among servers that die, return and lose their disks. The
 //! commands and the steward are those that ship. Who gives a warrant is worked out here afresh.
 
+use itertools::Itertools;
 use oncue_cache::admin::Recording;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -91,6 +92,7 @@ struct Trial {
     next_number: u16,
     /// An operator has been told that the rules for three are coming.
     was_warned: bool,
+    /// It begins with how to repeat the trial.
     story: Vec<String>,
 }
 
@@ -107,7 +109,7 @@ impl Trial {
         if fleet.map.has_format_13() && random.random_bool(0.3) {
             fleet.map.servers.push(ServerEntry { recorder_only: true, ..server(servers, domains) });
         }
-        let (health, story) = Default::default();
+        let (health, story) = (Health::default(), vec![oncue_testing::how_to_repeat(seed)]);
         Self { fleet, health, random, domains, next_number: servers + 1, was_warned: false, story }
     }
 
@@ -286,7 +288,13 @@ impl Trial {
             };
             map.servers.iter().filter(is_lost).for_each(|it| health.kill(&it.name));
             let serving = health.serving(map, shards);
-            let mut pairs = shards.iter().filter(|it| health.sound_replicas(it) == 2);
+            let domain = |name: &String| &map.servers[map.server_index(name).unwrap()].domain;
+            let is_promised = |it: &Shard| {
+                it.1.iter().map(domain).all_unique()
+                    || health.down.len() <= self.health.down.len() + 1
+            };
+            let mut pairs =
+                shards.iter().filter(|it| health.sound_replicas(it) == 2 && is_promised(it));
             assert!(pairs.all(|it| serving.contains(&it.0)), "the status hides {}", first.name);
         }
     }
@@ -324,7 +332,7 @@ impl Drop for Trial {
 
 #[test]
 fn no_edit_stops_a_shard_or_weakens_the_cluster_unannounced() {
-    for seed in oncue_testing::seeds(0..300) {
+    for seed in oncue_testing::seeds(0..500) {
         Trial::new(seed).run();
     }
 }
