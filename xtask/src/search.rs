@@ -9,7 +9,8 @@ use crate::steps::{self, Step};
 use crate::tools;
 
 /// Each of these runs a whole range of seeds.
-const SIMULATIONS: &str = "binary_id(oncue-store::simulation) + binary_id(oncue-sim::swarm)";
+const SIMULATIONS: &str = "binary_id(oncue-store::simulation) + binary_id(oncue-sim::swarm) \
+    + binary_id(oncue-fleet) & test(/::search::/)";
 /// The packages that have property tests.
 const PROPERTIES: &str = "package(/^oncue-(gateway|proto|tonic)$/) & kind(lib)";
 /// Each of these runs one seed.

@@ -7,9 +7,6 @@ use super::survey::Survey;
 use super::{sharing, succession};
 use crate::{Error, edits, invalid};
 
-const RULES_FOR_THREE: &str = "three servers are left, so `shard trust` may not stop two replicas \
-    that are cut off, and two old disks can go unnoticed; add a server, or a small `--recorder`";
-
 /// A command that changes which servers a cluster counts on.
 #[derive(Clone, Debug)]
 pub enum Order {
@@ -82,9 +79,8 @@ impl Order {
             }
             Self::Replace(old, new) => {
                 let has_duties = map.unreleased().any(|it| it.name == *old) && !survey.misses(old);
-                let is_active =
-                    |it: &ServerEntry| it.name == new.name && it.state == ServerState::Active;
-                let is_at_work = map.servers.iter().any(is_active) && survey.hears(&new.name);
+                let is_at_work =
+                    map.counted().any(|it| it.name == new.name) && survey.hears(&new.name);
                 match has_duties && !is_at_work && will_be_finished {
                     true => edits::name_heir(map, old, new)?,
                     false => edits::replace(map, old, new)?,
@@ -117,18 +113,10 @@ fn can_stewards_finish(map: &ShardMap, survey: &Survey) -> bool {
     are_new.min() == Some(true) && sharing::do_any_share(map, survey)
 }
 
-/// What the cluster gives up, by the time that the stewards have finished the change.
+/// What the cluster gives up. Its failure domains are judged as they will be once all have started.
 fn weakenings(before: &ShardMap, after: &ShardMap) -> Vec<String> {
     let [settled_before, settled] = [before, after].map(succession::once_finished);
-    let has_lost = |rule: fn(&ShardMap) -> bool| rule(before) && !(rule(after) && rule(&settled));
-    let mut lines = Vec::new();
-    if has_lost(ShardMap::has_recorder_quorum) {
-        lines.push(RULES_FOR_THREE.into());
-    } else if has_lost(ShardMap::is_large) {
-        lines.push(
-            "under 20 servers count, so a start after a power cut waits for every recorder".into(),
-        );
-    }
+    let mut lines = Vec::from_iter(outlook::weaker_rule(before, after).map(String::from));
     let has_grown = after.servers.len() > before.servers.len();
     let is_news =
         |it: &String| has_grown || outlook::fatal_domains(&settled_before).as_ref() != Some(it);

@@ -79,19 +79,30 @@ pub(super) fn judge(before: &ShardMap, after: &ShardMap, survey: &Survey) -> Ver
     }
 }
 
-/// Changes a server's state, unless that would stop a shard that serves.
-pub(super) fn set_state_unless_it_stops(
+/// A line for the operator, if the map `after` has a weaker rule for warrants.
+pub(super) fn weaker_rule(before: &ShardMap, after: &ShardMap) -> Option<&'static str> {
+    if before.has_recorder_quorum() && !after.has_recorder_quorum() {
+        return Some(
+            "three servers are left, so `shard trust` may not stop two replicas that are cut off, \
+             and two old disks can go unnoticed; add a server, or a small `--recorder`",
+        );
+    }
+    (before.is_large() && !after.is_large())
+        .then_some("under 20 servers count, so a start after a power cut waits for every recorder")
+}
+
+/// Makes an edit and returns its result, unless it would stop a shard that serves.
+pub(super) fn edit_unless_it_stops<T>(
     map: &mut ShardMap,
     survey: &Survey,
-    (index, state): (usize, ServerState),
-) -> bool {
+    edit: impl FnOnce(&mut ShardMap) -> T,
+) -> Option<T> {
     let mut after = map.clone();
-    after.set_state(index, state);
-    let is_allowed = judge(map, &after, survey).stops.is_none();
-    if is_allowed {
+    let result = edit(&mut after);
+    judge(map, &after, survey).stops.is_none().then(|| {
         *map = after;
-    }
-    is_allowed
+        result
+    })
 }
 
 /// Makes an edit that can wait, unless a shard would be the worse for it. The error says why not.
@@ -103,7 +114,10 @@ pub(super) fn edit_if_harmless(
     let mut after = map.clone();
     edit(&mut after).map_err(|error| error.to_string())?;
     let Verdict { stops, exposes } = judge(map, &after, survey);
-    stops.or(exposes).map_or(Ok(()), Err)?;
+    let weakens = weaker_rule(map, &after).map(|_| {
+        "that weakens the rule for warrants, which only a command may; run that again".into()
+    });
+    stops.or(exposes).or(weakens).map_or(Ok(()), Err)?;
     *map = after;
     Ok(())
 }

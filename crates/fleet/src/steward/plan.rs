@@ -39,7 +39,13 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
     succession::advance(map, survey, &mut deeds);
     unfounded::place_again(map, survey, &mut deeds);
     if !survey.skips_disks {
-        placing::start_moves(map, survey, ages, &mut deeds);
+        // Its first replica can make a server a steward, and so a recorder in another's place.
+        let start_moves = |map: &mut ShardMap| {
+            let mut deeds = Vec::new();
+            placing::start_moves(map, survey, ages, &mut deeds);
+            deeds
+        };
+        deeds.extend(outlook::edit_unless_it_stops(map, survey, start_moves).unwrap_or_default());
     }
     for index in (0..map.servers.len()).rev() {
         if matches!(map.servers[index].state, ServerState::ReplacedBy(_)) {
@@ -144,7 +150,7 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
             } else {
                 continue;
             };
-        if outlook::set_state_unless_it_stops(map, survey, (index, state)) {
+        if outlook::edit_unless_it_stops(map, survey, |map| map.set_state(index, state)).is_some() {
             deeds.push(deed);
         }
     }

@@ -90,8 +90,6 @@ struct Trial {
     random: StdRng,
     domains: u16,
     next_number: u16,
-    /// An operator has been told that the rules for three are coming.
-    was_warned: bool,
     /// It begins with how to repeat the trial.
     story: Vec<String>,
 }
@@ -110,7 +108,7 @@ impl Trial {
             fleet.map.servers.push(ServerEntry { recorder_only: true, ..server(servers, domains) });
         }
         let (health, story) = (Health::default(), vec![oncue_testing::how_to_repeat(seed)]);
-        Self { fleet, health, random, domains, next_number: servers + 1, was_warned: false, story }
+        Self { fleet, health, random, domains, next_number: servers + 1, story }
     }
 
     /// A move is made as soon as its newcomer runs.
@@ -214,7 +212,6 @@ impl Trial {
         let after = &self.fleet.map;
         let is_warned = warnings.iter().any(|it| it.starts_with("three servers"));
         assert!(is_warned || after.has_recorder_quorum() >= before.has_recorder_quorum());
-        self.was_warned |= is_warned;
         // Without a steward, a command does all at once.
         if survey
             .servers
@@ -266,8 +263,8 @@ impl Trial {
         if before.has_recorder_quorum() && !has_handed_over {
             assert!(after.counted().count() >= before.counted().count(), "the count has fallen");
         }
-        let keeps_rule = after.has_recorder_quorum() >= before.has_recorder_quorum();
-        assert!(keeps_rule || has_handed_over && self.was_warned, "the rule has ended unannounced");
+        let rule = |map: &ShardMap| (map.has_recorder_quorum(), map.is_large());
+        assert!(rule(after) >= rule(&before), "a steward has weakened the rule");
         self.check_stops_nothing(&before, &shards);
     }
 
@@ -307,6 +304,15 @@ impl Trial {
         self.story.push("all are mended".into());
         self.health = Health::default();
         (0..20).for_each(|_| self.step());
+        // As the status advises, where a replacement would weaken the rule.
+        for line in crate::steward::waiting_newcomers(&self.fleet.map.clone(), &self.survey()) {
+            let (map, old) = (&self.fleet.map, line.split(' ').next().unwrap());
+            if line.ends_with("run that again") {
+                let heir = &map.servers[map.server_index(&map.addenda.heirs[old]).unwrap()];
+                self.give(&Order::Replace(old.into(), heir.clone()));
+            }
+        }
+        (0..20).for_each(|_| self.step());
         let map = &self.fleet.map;
         // An operator may have drained the server that another was to make room on.
         let has_room = |old: &String| {
@@ -332,7 +338,7 @@ impl Drop for Trial {
 
 #[test]
 fn no_edit_stops_a_shard_or_weakens_the_cluster_unannounced() {
-    for seed in oncue_testing::seeds(0..500) {
+    for seed in oncue_testing::seeds(0..400) {
         Trial::new(seed).run();
     }
 }
