@@ -14,4 +14,4 @@ A server that is silent is lost already, so a neighbour's reservation does not h
 `a_server_that_is_polled_for_ever_leaves_its_neighbours_turns`.
 
 **Cost.** A server that is polled fails for up to 15 s in every 45, and its neighbours pass only for 5 of those. Two failures that overlap can leave it reserved for ten seconds.
-An asker that alone is cut off from a server takes it for dead, and so passes it beside a reserved neighbour.
+An asker that alone was cut off from a server [took it for dead](a-cut-off-caller-takes-a-server-for-dead.md).

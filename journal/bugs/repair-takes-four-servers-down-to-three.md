@@ -17,7 +17,7 @@
 
 **Cost.** Once repair has moved all of one server's replicas onto the other three, the death of a second still stops every shard, where three servers would go on. `cluster status` fails from the first death on, and names the server to drain.
 
-**Tests.** `four_servers_need_their_recorders_while_one_that_is_gone_still_holds_replicas`, `four_servers_keep_their_recorders_through_a_repair_and_a_return`, `four_servers_keep_their_recorders_while_one_is_replaced_or_added_again`, and on real processes `an_overruled_pair_stops_although_repair_has_given_up_its_third`.
+**Tests.** `a_server_that_is_gone_counts_only_if_it_did_before`, `four_servers_keep_their_recorders_through_a_repair_and_a_return`, `four_servers_keep_their_recorders_while_one_is_replaced_or_added_again`, and on real processes `an_overruled_pair_stops_although_repair_has_given_up_its_third`.
 
 ## A second way in
 
@@ -25,6 +25,12 @@
 
 **Cause.** `stays_counted` was set only as a server changed its state, and only if the cluster had its quorum of recorders just then. A server that was given up earlier counted by its replicas alone. The cluster could then gain the quorum, by a fourth server or by `cluster upgrade`, and lose it again when repair moved the last of those replicas. Servers read the same rule as the status does. So etcd's leases counted again, and a forced recovery might not have stopped a pair that was cut off. That lasted until the server was back and filled, which for a dead one is never. No loss was seen, and none was staged.
 
-**Fix.** Each step of a steward begins by noting `stays_counted` for the gone servers that count, if the cluster has the quorum. So the note is in the map no later than any move that the step records. To note it where the quorum is gained would have taken a call in each such place, and would have missed the maps that are already in that state.
+A fourth server that died while it was being filled did the same, on real processes: it counted as soon as it was `gone`, and until its last replica had moved.
 
-**Tests.** `a_server_that_was_gone_before_the_fourth_was_filled_goes_on_counting` and `a_server_that_was_gone_before_the_format_was_raised_goes_on_counting`. Both fail without the fix.
+**Fix.** A `gone` server counts only by `stays_counted`, which `cluster upgrade` sets too. So one that never counted does not begin to.
+
+The first fix had each step of a steward set the flag for the gone servers that counted by their replicas. That kept the rule from ending, but a timer could still begin it, with a recorder that was dead.
+
+**Tests.** `a_fourth_server_that_dies_as_it_is_filled_never_counts`, `a_server_that_was_gone_before_the_fourth_was_filled_counts_once_it_is_filled_again` and `a_server_that_was_gone_before_the_format_was_raised_goes_on_counting`.
+
+**Cost.** In a map of 0.2.0, a `gone` server that has replicas and no flag stops counting with this release.
