@@ -4,10 +4,12 @@
 
 use std::error::Error;
 use std::fs::File;
+use std::io;
 use std::net::IpAddr;
 use std::path::Path;
 
 use http::Uri;
+use oncue_files::{open_secret, read_pem};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
 use crate::EtcdEntry;
@@ -61,14 +63,15 @@ fn is_loopback(uri: &Uri) -> bool {
 /// The files are read for each connection, so replacing them needs no restart.
 fn tls(entry: &EtcdEntry) -> Result<Option<ClientTlsConfig>, String> {
     let Some(ca_file) = &entry.ca_file else { return Ok(None) };
-    let authorities = read(ca_file)?;
+    let authorities = read_certificates(ca_file)?;
     // tonic takes a file with none for a wish to trust nobody.
     if !authorities.contains("-----END CERTIFICATE-----") {
         return Err(format!("{} has no certificate; give one as PEM", ca_file.display()));
     }
     let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authorities));
     if let (Some(certificate), Some(key)) = (&entry.certificate_file, &entry.private_key_file) {
-        tls = tls.identity(Identity::from_pem(read(certificate)?, read_secret(key)?));
+        let key = open_secret(key).and_then(read_pem).map_err(unreadable(key))?;
+        tls = tls.identity(Identity::from_pem(read_certificates(certificate)?, key));
     }
     // This parses the files and matches the key with the certificate. It connects to nothing.
     Endpoint::from_static("https://etcd").tls_config(tls.clone()).map_err(|error| {
@@ -109,22 +112,20 @@ impl KeptTls {
 /// The user and the password.
 pub(crate) fn login(entry: &EtcdEntry) -> Result<Option<(String, String)>, String> {
     let (Some(user), Some(file)) = (&entry.user, &entry.password_file) else { return Ok(None) };
-    let text = read_secret(file)?;
+    let text = open_secret(file).and_then(io::read_to_string).map_err(unreadable(file))?;
     // Some editors begin a file with a byte order mark.
     let password = text.strip_prefix('\u{feff}').unwrap_or(&text);
     Ok(Some((user.clone(), password.trim_end_matches(['\r', '\n']).into())))
 }
 
-fn read(path: &Path) -> Result<String, String> {
-    File::open(path).and_then(std::io::read_to_string).map_err(|error| {
-        format!("cannot read {} ({error}); put the file there, for this user", path.display())
-    })
+fn read_certificates(path: &Path) -> Result<String, String> {
+    File::open(path).and_then(read_pem).map_err(unreadable(path))
 }
 
-fn read_secret(path: &Path) -> Result<String, String> {
-    oncue_files::open_secret(path).and_then(std::io::read_to_string).map_err(|error| {
+fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> String {
+    move |error| {
         format!("cannot read {} ({error}); put the file there, for this user", path.display())
-    })
+    }
 }
 
 #[cfg(test)]
@@ -158,12 +159,14 @@ mod tests {
         };
         assert!(renew(&Default::default()).is_err());
         let first = renew(&old).unwrap();
+        let marked = old.clone().map(|text| format!("\u{feff}{text}"));
         for (file, text) in [(0, ""), (1, ""), (1, &new[1][..99]), (2, "rubbish"), (2, &new[2])] {
             let mut texts = old.clone();
             texts[file] = text.into();
             assert_eq!(renew(&texts).unwrap(), first, "{file}: {text}");
         }
         assert_ne!(renew(&new).unwrap(), first);
+        assert_eq!(renew(&marked).unwrap(), first);
     }
 
     #[test]

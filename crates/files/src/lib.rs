@@ -14,6 +14,8 @@
 //! Beside a file that a user has named, `PATH.new` may be that user's, and nothing makes commands
 //! take turns. [`replace_shared`], [`replace_private`] and [`replace_for_owner`] are for those.
 //!
+//! Read what a user has written with [`read_text`] or [`read_pem`], whose errors quote nothing.
+//!
 //! ```
 //! use std::io::Write;
 //!
@@ -26,9 +28,11 @@
 
 mod drafts;
 mod owners;
+mod pem;
 mod private;
 mod readers;
 mod rivals;
+mod text;
 
 use std::fs::{self, File};
 use std::io;
@@ -37,8 +41,12 @@ use std::path::{Path, PathBuf};
 use readers::{Keep, Readers};
 
 pub use owners::{check_way, check_whole_way};
+pub use pem::read_pem;
 pub use private::{claim_folder, create, open_lock, open_secret, share_folder};
 pub use rivals::Turn;
+#[cfg(feature = "toml")]
+pub use text::explain_toml;
+pub use text::read_text;
 
 /// Replaces the file at `path`, or makes it, with what `write` writes. If that fails, the old file
 /// stays as it was. A symbolic link stays too, and the file that it leads to is replaced.

@@ -62,6 +62,7 @@ pub struct Dialer {
     pub(crate) awake: Awake,
     pub(crate) notes: Notes,
     pub(crate) tasks: Tasks,
+    pub(crate) workload: Option<String>,
     settings: Settings,
     callees: Option<FindCallees>,
     address: SocketAddr,
@@ -92,6 +93,7 @@ impl Dialer {
             awake: Awake::default(),
             notes: Notes::default(),
             tasks: Tasks::new(),
+            workload: None,
             settings,
             callees,
             address,
@@ -101,6 +103,11 @@ impl Dialer {
             shed: AtomicU64::new(0),
             tallies: ThreadTallies::default(),
         }
+    }
+
+    /// The workload that the host's credential names, if it has one.
+    pub fn workload(&self) -> Option<&str> {
+        self.workload.as_deref()
     }
 
     /// The host's own address.

@@ -52,6 +52,7 @@ impl Runtime {
         let calling = (config.settings(), config.secret.find_callees());
         let mut dialer = Dialer::new(calling, address, lanes, sleep, mtus);
         dialer.awake = Awake::new(&config);
+        dialer.workload = config.secret.workload();
         Ok(Self { config, dialer: Arc::new(dialer), sockets, shared: None, threads: Vec::new() })
     }
 

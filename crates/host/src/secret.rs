@@ -191,7 +191,7 @@ fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keyring>>, has_switched: &AtomicBool
 /// The keys, and whether a rotation has switched to the first.
 fn read(path: &Path) -> Result<(Keyring, bool), Error> {
     let open =
-        || io::read_to_string(oncue_files::open_secret(path)?.take(2 * FILE_BYTES_MAX as u64));
+        || oncue_files::read_text(oncue_files::open_secret(path)?.take(2 * FILE_BYTES_MAX as u64));
     let text = open().map_err(|error| match error.raw_os_error() {
         // A refusal has advice of its own.
         None if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -199,9 +199,7 @@ fn read(path: &Path) -> Result<(Keyring, bool), Error> {
         }
         _ => unusable(path, &format!("{error}; {ADVICE}")),
     })?;
-    // Some editors begin a file with a byte order mark.
-    let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
-    let keys = parse(text).map_err(|problem| unusable(path, &problem))?;
+    let keys = parse(&text).map_err(|problem| unusable(path, &problem))?;
     Ok((keys, text.lines().any(|line| line.trim() == SWITCHED)))
 }
 

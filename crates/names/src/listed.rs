@@ -38,11 +38,11 @@ pub(crate) enum Entry {
 impl File {
     pub(crate) fn read(path: &Path) -> Result<Self, String> {
         let explain = |error: &dyn std::fmt::Display| {
-            let error = error.to_string();
-            format!("cannot use {}: {}; see docs/names.md", path.display(), error.trim())
+            format!("cannot use {}: {error}; see docs/names.md", path.display())
         };
-        let text = std::fs::read_to_string(path).map_err(|error| explain(&error))?;
-        toml::from_str(&text).map_err(|error| explain(&error))
+        let text = std::fs::File::open(path).and_then(oncue_files::read_text);
+        let text = text.map_err(|error| explain(&error))?;
+        toml::from_str(&text).map_err(|error| explain(&oncue_files::explain_toml(&text, error)))
     }
 }
 

@@ -40,6 +40,7 @@ impl FromStr for Policy {
         let workloads: ByName<ByName<BTreeMap<Access, Vec<String>>>> = toml::from_str(text)
             .map_err(|error| {
                 let form = "give tables like [WORKLOAD.SERVICE], with lists read, write and admin";
+                let error = oncue_files::explain_toml(text, error);
                 Error::Invalid(format!("cannot read the policy; {form}: {error}"))
             })?;
         let mut pairs = BTreeMap::<_, Vec<_>>::new();

@@ -1,7 +1,7 @@
 //! A gateway's certificate, and whose it accepts.
 
 use std::fmt::Display;
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -13,11 +13,13 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::{RootCertStore, ServerConfig};
 use tokio_rustls::{Accept, TlsAcceptor};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const AUTHORITIES: &str = "an authority's certificate, as PEM";
+const KEY: &str = "a private key, as PEM and with no password";
 
 /// What a gateway needs to speak TLS. It keeps up with its files.
 pub struct Tls(Arc<RwLock<Arc<ServerConfig>>>);
@@ -115,7 +117,6 @@ impl Files {
         }
     }
 
-    /// The result has a new cache of sessions, so a client that is no longer trusted resumes none.
     fn read(&self) -> Result<ServerConfig, Error> {
         let Self { certificate, private_key, client_authority } = self;
         #[allow(
@@ -127,16 +128,19 @@ impl Files {
             None => WebPkiClientVerifier::no_client_auth(),
             Some(path) => {
                 let mut roots = RootCertStore::empty();
-                roots.add_parsable_certificates(certificates(path)?);
+                for authority in certificates(path)? {
+                    roots.add(authority).map_err(unusable(path, AUTHORITIES))?;
+                }
                 let builder =
                     WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-                builder.build().map_err(unusable(path, "an authority's certificate, as PEM"))?
+                builder.build().map_err(unusable(path, AUTHORITIES))?
             }
         };
         let key = oncue_files::open_secret(private_key)
             .map_err(unusable(private_key, "a private key that other users cannot read"))?;
-        let key = PrivateKeyDer::from_pem_reader(key)
-            .map_err(unusable(private_key, "a private key, as PEM and with no password"))?;
+        let key = oncue_files::read_pem(key).map_err(unusable(private_key, KEY))?;
+        let key =
+            PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(unusable(private_key, KEY))?;
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the default provider has the default versions")
@@ -146,13 +150,18 @@ impl Files {
         // A client that only writes would leave these unread. Its kernel then takes its close for
         // an abort, and drops the writes that it has yet to send.
         config.send_tls13_tickets = 0;
+        if client_authority.is_some() {
+            // A resumed session's certificate is not checked again, and may have expired.
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+        }
         Ok(config)
     }
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     const WANTED: &str = "certificates, as PEM";
-    let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let text = File::open(path).and_then(oncue_files::read_pem).map_err(unusable(path, WANTED))?;
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
     let all = all.map_err(unusable(path, WANTED))?;
     if all.is_empty() { Err(unusable(path, WANTED)("it has none")) } else { Ok(all) }
 }

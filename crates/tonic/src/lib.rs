@@ -26,6 +26,7 @@
 
 mod body;
 mod channel;
+mod descriptors;
 mod entry;
 mod envelope;
 mod locate;

@@ -5,8 +5,12 @@ use std::sync::Arc;
 
 use oncue::Error;
 use prost::Message;
-use prost_types::method_options::IdempotencyLevel;
-use prost_types::{FileDescriptorSet, MethodDescriptorProto};
+
+use crate::descriptors::{FileSet, Method};
+use crate::server::is_name;
+
+/// Far beyond any real name, and well within what a URI and a request's headers may hold.
+const PATH_BYTES_MAX: usize = 4096;
 
 /// The services of some `.proto` files, and which of their methods are reads.
 ///
@@ -35,20 +39,21 @@ impl Schema {
     /// Reads an encoded `FileDescriptorSet`. A build script gets one from `tonic-prost-build` with
     /// `file_descriptor_set_path`, and `protoc` writes one with `--descriptor_set_out`.
     pub fn new(descriptors: &[u8]) -> Result<Self, Error> {
-        let descriptors = FileDescriptorSet::decode(descriptors).map_err(|error| {
+        let descriptors = FileSet::decode(descriptors).map_err(|error| {
             Error::Invalid(format!(
                 "cannot read the descriptors ({error}); give what `file_descriptor_set_path` or \
                  `protoc --descriptor_set_out` wrote"
             ))
         })?;
         let mut services = BTreeMap::new();
-        for file in &descriptors.file {
-            for service in &file.service {
-                let name = match file.package() {
-                    "" => service.name().into(),
-                    package => format!("{package}.{}", service.name()),
+        for file in &descriptors.files {
+            for service in &file.services {
+                let name = match &*file.package {
+                    "" => service.name.clone(),
+                    package => format!("{package}.{}", service.name),
                 };
-                let methods = service.method.iter().map(|it| (it.name().into(), Kind::of(it)));
+                service.methods.iter().try_for_each(|method| check_path(&name, &method.name))?;
+                let methods = service.methods.iter().map(|it| (it.name.clone(), Kind::of(it)));
                 services.insert(name, methods.collect());
             }
         }
@@ -112,10 +117,9 @@ impl Kind {
         matches!(self, Self::Streaming { .. })
     }
 
-    fn of(method: &MethodDescriptorProto) -> Self {
-        let level = method.options.as_ref().map(|options| options.idempotency_level());
-        let is_read = level == Some(IdempotencyLevel::NoSideEffects);
-        if method.client_streaming() || method.server_streaming() {
+    fn of(method: &Method) -> Self {
+        let is_read = method.is_read();
+        if method.streams() {
             Self::Streaming { is_read }
         } else if is_read {
             Self::Read
@@ -125,7 +129,53 @@ impl Kind {
     }
 }
 
+/// No compiler writes other names than these, and each path becomes a URI.
+fn check_path(service: &str, method: &str) -> Result<(), Error> {
+    let mut names = service.split('.').chain([method]);
+    let fits = service.len() + method.len() <= PATH_BYTES_MAX;
+    if fits && names.all(|name| !name.is_empty() && is_name(name.as_bytes())) {
+        return Ok(());
+    }
+    let path = format!("{:.80}", format!("{service}/{method}"));
+    Err(Error::Invalid(format!(
+        "the descriptors are damaged, since {path:?} cannot name a method; compile them again"
+    )))
+}
+
 /// The service and the method of `/package.Service/Method`, whose first slash may be left out.
 pub(crate) fn split_path(path: &str) -> Option<(&str, &str)> {
     path.strip_prefix('/').unwrap_or(path).split_once('/')
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::encoding::bytes::encode;
+
+    use super::*;
+
+    fn field(tag: u32, content: &[u8]) -> Vec<u8> {
+        let mut field = Vec::new();
+        encode(tag, &content.to_vec(), &mut field);
+        field
+    }
+
+    /// A set with the one service `t.S`.
+    fn schema(method: &str, comment: &[u8]) -> Result<Schema, Error> {
+        let service = [field(1, b"S"), field(2, &field(1, method.as_bytes()))].concat();
+        let source_info = field(9, &field(1, &field(3, comment)));
+        Schema::new(&field(1, &[field(2, b"t"), field(6, &service), source_info].concat()))
+    }
+
+    #[test]
+    fn comments_may_be_in_any_encoding() {
+        assert_eq!(schema("Get", b"Gr\xf6\xdfe").unwrap().kind("t.S", "Get"), Some(Kind::Write));
+    }
+
+    #[test]
+    fn a_method_whose_name_no_path_can_hold_is_refused() {
+        for method in ["Get It", "", "Get/It", "Größe", &"x".repeat(70_000)] {
+            let error = schema(method, b"").unwrap_err().to_string();
+            assert!(error.contains("cannot name a method") && error.len() < 200, "{error}");
+        }
+    }
 }

@@ -114,7 +114,8 @@ impl ShardMap {
         let mut ignored = Vec::new();
         let read = |input| serde_ignored::deserialize(input, |it| ignored.push(it.to_string()));
         let map = toml::Deserializer::parse(text).and_then(read);
-        let mut map: Self = map.map_err(|error| not_a_map(error.to_string()))?;
+        let mut map: Self =
+            map.map_err(|error| not_a_map(oncue_files::explain_toml(text, error)))?;
         let is_marked = ignored.extract_if(.., |it| it == stripped::MARK).count() > 0;
         // Only a copy of what etcd has is ever rewritten by a client.
         map.is_stripped = map.etcd.is_some() && map.has_format_13() && !is_marked;
@@ -133,7 +134,8 @@ impl ShardMap {
 
     /// Reads and checks a TOML file.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        Self::parse(&fs::read_to_string(path).map_err(Error::at(path))?, path.display())
+        let text = fs::File::open(path).and_then(oncue_files::read_text);
+        Self::parse(&text.map_err(Error::at(path))?, path.display())
     }
 
     /// Writes a TOML file, so that a reader sees either all of it or the one before.

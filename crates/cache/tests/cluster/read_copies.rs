@@ -241,8 +241,8 @@ fn a_copy_of_a_volatile_shard_begins_again_with_it() {
 #[test]
 fn only_a_caches_readers_can_read_its_copies_and_only_servers_can_be_fed() {
     let policy = r#"
-        store."*".admin = ["store"]
-        store.test.read = ["reader"]
+        store.store.admin = ["store", "janitor", "reading-janitor"]
+        store.test.read = ["reader", "reading-janitor"]
         store.other.read = ["neighbour"]
         store.store.read = ["reader", "neighbour"]
     "#;
@@ -286,4 +286,11 @@ fn only_a_caches_readers_can_read_its_copies_and_only_servers_can_be_fed() {
         assert_eq!(call("reader", 0, ("store", method), &[0]), Err(ErrorKind::Denied));
         assert_eq!(call("store", 0, ("store", method), &[0xff; 3]), Err(ErrorKind::Service));
     }
+    let has_value = |workload, fill_id: u64| {
+        let first_part = oncue_store::encode(&(u64::from(shard_id), fill_id, 0_u64));
+        let parts = (0..3).map(|it| call(workload, it, ("store", "fill"), &first_part).unwrap());
+        Vec::from_iter(parts.flatten()).windows(6).any(|it| it == b"secret")
+    };
+    wait_until("a reader is fed", || has_value("reading-janitor", 1));
+    assert!(!has_value("janitor", 1));
 }

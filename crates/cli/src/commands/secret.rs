@@ -61,7 +61,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
 }
 
 fn issue(authority: &Path, policy: &Path, folder: &Path) -> Result<()> {
-    let text = std::fs::read_to_string(policy);
+    let text = std::fs::File::open(policy).and_then(oncue_files::read_text);
     let policy: Policy =
         text.with_context(|| format!("cannot read {}", policy.display()))?.parse()?;
     let workloads = policy.issue(&Secret::load(authority)?, folder)?;

@@ -25,6 +25,24 @@ fn a_secret_may_begin_with_a_byte_order_mark() {
 }
 
 #[test]
+fn a_secret_that_is_given_in_place_of_another_file_is_not_printed() {
+    let folder = Scratch::new().unwrap();
+    let [secret, out] = ["secret", "out"].map(|it| folder.path().join(it).display().to_string());
+    printed(oncue(&["secret", "new", &secret]));
+    let text = fs::read_to_string(&secret).unwrap();
+    let key = text.lines().last().unwrap();
+    for words in [
+        &["secret", "issue", &secret, &secret, &out][..],
+        &["get", "key", "--map", &secret],
+        &["serve", "--config", &secret],
+        &["names", "show", "any", "--names", &secret],
+    ] {
+        let error = String::from_utf8(oncue(words).stderr).unwrap();
+        assert!(error.contains("line 2, ") && !error.contains(&key[..16]), "{words:?}: {error}");
+    }
+}
+
+#[test]
 fn no_step_of_a_rotation_is_taken_beside_another() {
     let folder = Scratch::new().unwrap();
     let secret = folder.path().join("secret").display().to_string();

@@ -1,4 +1,5 @@
 """Stock pymemcache over TLS. It is given the port, and finds the certificates in its folder."""
+import socket
 import ssl
 import sys
 import time
@@ -36,5 +37,14 @@ for outsider in connect(None), connect("stranger"), Client(ADDRESS, timeout=60):
     except (OSError, MemcacheError):
         continue
     sys.exit("an outsider got in")
+# A resumed session would outlive its certificate.
+context = ssl.create_default_context(cafile="ca")
+context.load_cert_chain("client")
+context.maximum_version = ssl.TLSVersion.TLSv1_2
+session = None
+for _ in range(2):
+    with context.wrap_socket(socket.create_connection(ADDRESS), server_hostname=ADDRESS[0], session=session) as peer:
+        assert not peer.session_reused
+        session = peer.session
 assert client.get("k1") == values["k1"]
 assert client.stats()[b"ssl_handshake_errors"] >= 3

@@ -51,7 +51,8 @@ impl MapFile {
     }
 
     pub(super) fn load(&self) -> Result<ShardMap, Error> {
-        let text = fs::read_to_string(&self.path).map_err(|cause| self.error(cause))?;
+        let text = fs::File::open(&self.path).and_then(oncue_files::read_text);
+        let text = text.map_err(|cause| self.error(cause))?;
         let (hash, mut last) = (xxh3_128(text.as_bytes()), self.last.lock());
         let map = match last.take_if(|(last_hash, _)| *last_hash == hash) {
             Some((_, map)) => map,

@@ -125,6 +125,15 @@ impl Client {
         }
     }
 
+    /// The workload that it calls as, if its host is in this process and has a credential.
+    #[doc(hidden)]
+    pub fn workload(&self) -> Option<&str> {
+        match &self.identity.link {
+            Link::Own(dialer) => dialer.workload(),
+            Link::Attached(_) => None,
+        }
+    }
+
     /// How many cores its host has, or zero if that is another process.
     pub(crate) fn cores(&self) -> usize {
         self.identity.link.cores()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use oncue::{Access, Buffer, Service};
+use oncue::{Access, Buffer, Context, Service};
 use oncue_store::copy::{Feed, answer_fill, answer_pull};
 use oncue_store::encode;
 
@@ -11,17 +11,22 @@ use crate::server::services::malformed;
 use crate::server::shared::Shared;
 use crate::wire::{FILL, PULL, READ_COPIES, compress};
 
-pub(in crate::server) fn add_to(service: Service, shared: &Arc<Shared>) -> Service {
-    let [for_pulls, for_fills, for_status] = [(); 3].map(|()| Arc::clone(shared));
+pub(in crate::server) fn add_to(
+    service: Service,
+    shared: &Arc<Shared>,
+    workload: Option<&str>,
+) -> Service {
+    let feeds = Feeds { shared: Arc::clone(shared), workload: workload.map(String::from) };
+    let (for_pulls, for_fills, for_status) = (feeds.clone(), feeds, Arc::clone(shared));
     service
-        .handle(PULL, move |_, request| {
-            let answer = answer_pull(&request, |id| feed_of(&for_pulls, id), crate::now());
+        .handle(PULL, move |context, request| {
+            let answer = answer_pull(&request, |id| for_pulls.get(context, id), crate::now());
             let (answer, entries) = answer.map_err(malformed)?;
-            for_pulls.copies.fed.fetch_add(entries, Ordering::Relaxed);
+            for_pulls.shared.copies.fed.fetch_add(entries, Ordering::Relaxed);
             Ok(answer.into())
         })
-        .handle(FILL, move |_, request| {
-            let answer = answer_fill(&request, |id| feed_of(&for_fills, id), crate::now());
+        .handle(FILL, move |context, request| {
+            let answer = answer_fill(&request, |id| for_fills.get(context, id), crate::now());
             answer.map(Buffer::from).map_err(malformed)
         })
         .handle(READ_COPIES, move |_, _| {
@@ -30,7 +35,20 @@ pub(in crate::server) fn add_to(service: Service, shared: &Arc<Shared>) -> Servi
         .requiring(READ_COPIES, Access::Read)
 }
 
-/// The server may keep a voter from answering reads that would itself allow them.
-fn feed_of(shared: &Shared, shard_id: u64) -> Option<Arc<Feed>> {
-    shared.slots.held(shard_id).filter(|slot| slot.is_readable())?.feed.load_full()
+#[derive(Clone)]
+struct Feeds {
+    shared: Arc<Shared>,
+    /// The servers' own, which needs no right to a cache to hold its copies.
+    workload: Option<String>,
+}
+
+impl Feeds {
+    /// A feed has its cache's values, which the right to direct the store does not cover.
+    fn get(&self, context: &Context, shard_id: u64) -> Option<Arc<Feed>> {
+        // The server may keep a voter from answering reads that would itself allow them.
+        let slot = self.shared.slots.held(shard_id).filter(|slot| slot.is_readable())?;
+        let is_server = context.caller() == self.workload.as_deref();
+        (is_server || context.has_access(slot.cache, Access::Read))
+            .then(|| slot.feed.load_full())?
+    }
 }

@@ -41,7 +41,8 @@ pub(crate) fn load(path: &Path) -> Result<Arguments> {
 }
 
 fn read(path: &Path, given: &[OsString]) -> Result<(Vec<OsString>, Arguments)> {
-    let text = std::fs::read_to_string(path)
+    let text = std::fs::File::open(path)
+        .and_then(oncue_files::read_text)
         .with_context(|| format!("cannot read {}; change --config", path.display()))?;
     let folder = path.parent().unwrap_or(path);
     parse(&text, folder, given).with_context(|| format!("in {}", path.display()))
@@ -49,7 +50,8 @@ fn read(path: &Path, given: &[OsString]) -> Result<(Vec<OsString>, Arguments)> {
 
 fn parse(text: &str, folder: &Path, given: &[OsString]) -> Result<(Vec<OsString>, Arguments)> {
     let (command, mut from_file) = (flags(), Vec::new());
-    for (name, value) in text.parse::<Table>()? {
+    let table: Table = text.parse().map_err(|it| anyhow!(oncue_files::explain_toml(text, it)))?;
+    for (name, value) in table {
         let flag = find(&command, &name)?;
         let long = format!("--{}", name.replace('_', "-"));
         if given.iter().any(|word| word.to_string_lossy().split('=').next() == Some(&long)) {

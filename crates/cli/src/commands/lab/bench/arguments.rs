@@ -148,9 +148,10 @@ fn positive(text: &str) -> Result<f64, &'static str> {
 impl Arguments {
     pub(super) fn workload(&self) -> Result<Workload> {
         let path = self.workload.display();
-        let text = fs::read_to_string(&self.workload).with_context(|| {
-            format!("cannot read {path}; the folder workloads/ has some to try")
-        })?;
+        let text =
+            fs::File::open(&self.workload).and_then(oncue_files::read_text).with_context(|| {
+                format!("cannot read {path}; the folder workloads/ has some to try")
+            })?;
         let mut workload: Workload = text.parse().with_context(|| path.to_string())?;
         workload.pages_per_server_per_second *= self.scale;
         workload.seed = self.seed.unwrap_or(workload.seed);
