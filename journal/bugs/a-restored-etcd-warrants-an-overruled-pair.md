@@ -27,7 +27,7 @@ A server checks that beside each reading for a warrant, and a steward every 10 s
 
 etcd and the pair have the same bytes in both, so the pair acts alike. **This proves no impossibility**, since the first history has three faults: a dead server, a pause and a restart of etcd. A rule may stop the pair there, and refusing every new term of etcd does.
 Such a pair would then wait for an operator after each restart of etcd. We chose to go on, so the loss stays a known issue, whose cure is a fourth server. etcd 3.5 and later were not tried.
-A restored snapshot also passes if it has the same members, and has caught up with the stamp's term and index before any server looks. Where etcd refuses a user its status, only the id and the term count.
+A restored snapshot also passes if it has the same members, and has caught up with the stamp's term and index before any server looks. An etcd that [refuses a user its status](recent-etcds-refuse-two-calls.md) gives no warrant.
 
 **Tests.** `a_restarted_etcd_gives_warrants_and_a_restored_one_only_after_a_check` and `a_pair_takes_no_warrant_from_a_restored_etcd_until_a_recorder_has_been_heard` restore real snapshots. `an_etcd_that_was_set_back_to_a_pairs_own_map_gives_no_warrant` puts a head back.
 From four servers: `an_overruled_pair_stays_stopped_beside_an_old_copy_of_etcds_folder` and `an_etcd_that_goes_back_with_two_disks_loses_no_write`. Among three, `an_etcd_on_an_old_copy_of_its_folder_gives_no_warrant` is expected to fail.

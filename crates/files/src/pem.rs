@@ -1,8 +1,8 @@
 //! Certificates and keys, as PEM.
 //!
 //! PEM's parsers skip whatever does not begin a line with a section's start. So a byte order mark,
-//! or two files that `cat` has joined, would cost a certificate and bring no error. And their errors
-//! quote the line, which is the whole key once a shell has joined the lines.
+//! or two files that `cat` has joined, would cost a certificate and bring no error. And their
+//! errors quote the line, which is the whole key once a shell has joined the lines.
 
 use std::io::{self, Read};
 

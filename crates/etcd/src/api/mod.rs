@@ -10,4 +10,4 @@ pub use messages::{
     Compare, Event, Header, KeyValue, Keys, Listing, Progress, Step, Txn, TxnResponse,
     WatchResponse,
 };
-pub use tonic::Status;
+pub use tonic::{Code, Status};

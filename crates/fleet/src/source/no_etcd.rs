@@ -116,6 +116,14 @@ impl Etcd {
         match self.never {}
     }
 
+    pub(super) fn hidden_status(&self) -> Option<&'static str> {
+        match self.never {}
+    }
+
+    pub(super) fn refused_compaction(&self) -> Option<&'static str> {
+        match self.never {}
+    }
+
     pub(super) fn note_replacement(&self, _: &str) -> Result<(), Error> {
         match self.never {}
     }

@@ -1,8 +1,8 @@
 //! etcd's word to a pair of replicas that nobody has overruled it.
 
 use std::cell::Cell;
-use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
+use std::sync::{Arc, Once};
 use std::thread::{Builder, scope, sleep};
 use std::time::{Duration, Instant};
 
@@ -76,7 +76,8 @@ impl MapSource {
         answers.iter().find_map(note)
     }
 
-    /// The map as etcd has it now. One that is empty, behind, restored or unchecked says nothing.
+    /// The map as etcd has it now. One that is empty, behind, restored or unchecked says nothing,
+    /// and neither does one that cannot be checked for a restore.
     fn read_home(&self) -> Option<Arc<ShardMap>> {
         let etcd = self.etcd()?;
         // Side by side, since a warrant has no time for two trips to a distant etcd.
@@ -106,7 +107,23 @@ impl MapSource {
 
     /// So that a restore is checked while the servers are up, and not once a pair needs etcd.
     pub(crate) fn look_for_restore(&self) {
-        drop(self.etcd().map(|etcd| self.notice_restore(&etcd)));
+        static WARNING: Once = Once::new();
+        if self.etcd().is_some_and(|etcd| self.notice_restore(&etcd).is_err())
+            && let Some(advice) = self.withheld_warrants()
+        {
+            WARNING.call_once(|| tracing::warn!("{advice}"));
+        }
+    }
+
+    /// Advice for an operator, if the shards need etcd's warrants and this user can get none.
+    pub fn withheld_warrants(&self) -> Option<String> {
+        let etcd = self.etcd().filter(|_| !self.latest().has_recorder_quorum())?;
+        etcd.hidden_status().map(String::from)
+    }
+
+    /// Advice for an operator, if etcd must compact its history by itself.
+    pub fn refused_compaction(&self) -> Option<String> {
+        self.etcd()?.refused_compaction().map(String::from)
     }
 
     /// Advice for an operator, if etcd's map was unchecked when it last answered. Whoever refills

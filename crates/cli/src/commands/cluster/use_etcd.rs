@@ -76,14 +76,17 @@ pub(super) fn run(arguments: Arguments) -> Result<String> {
     } else {
         super::survey(&arguments.map, &located(own))
     };
-    MapSource::move_to_etcd_after(&survey, path, entry)?.edit(|map| {
+    let source = MapSource::move_to_etcd_after(&survey, path, entry)?;
+    source.edit(|map| {
         map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
         Ok(())
     })?;
-    Ok(format!(
+    let done = format!(
         "the map is in etcd; give {} and any files that it names to every node",
         path.display()
-    ))
+    );
+    let lines = [Some(done), source.withheld_warrants(), source.refused_compaction()];
+    Ok(Vec::from_iter(lines.into_iter().flatten()).join("\n"))
 }
 
 /// A copy from before its servers' names resolved must still hear of the later map that they have.

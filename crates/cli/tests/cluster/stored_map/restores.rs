@@ -5,7 +5,8 @@ use std::process::Command;
 use std::sync::mpsc::{Receiver, sync_channel};
 
 use oncue_fleet::MapSource;
-use oncue_testing::wait_until;
+use oncue_rig::Launch;
+use oncue_testing::{Need, PYTHON, free_address, require, wait_until};
 
 use super::moves::begin;
 use crate::etcd::{restored_etcd, set_repair};
@@ -47,6 +48,23 @@ fn a_restarted_etcd_gives_warrants_and_a_restored_one_only_after_a_check() {
         etcd.store(&map);
         wait_until("it gives one again", || given.recv().unwrap());
     }
+}
+
+#[test]
+fn an_etcd_that_hides_its_status_gives_no_warrant_and_the_operator_is_told() {
+    let Some((etcd, map)) = begin(3).filter(|_| require(Need::Grpcio)) else { return };
+    let address = free_address().to_string();
+    let words = ["-c", include_str!("strict_etcd.py"), &address, &etcd.url["http://".len()..]];
+    let _proxy = Launch::new(PYTHON).args(words).spawn().unwrap();
+    let strict = MapSource::open(&etcd.copy(&map, &format!("http://{address}")).0, None).unwrap();
+    assert!(warrants(&strict).iter().take(5).all(|it| !it));
+    wait_until("it says why", || strict.withheld_warrants().is_some());
+    wait_until("it says what else", || strict.refused_compaction().is_some());
+
+    let lenient = etcd.open(&map);
+    let given = warrants(&lenient);
+    wait_until("etcd itself gives one", || given.recv().unwrap());
+    assert_eq!((lenient.withheld_warrants(), lenient.refused_compaction()), (None, None));
 }
 
 #[test]

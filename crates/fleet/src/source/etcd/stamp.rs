@@ -11,6 +11,10 @@ use super::Etcd;
 use super::format::to_json;
 use crate::Error;
 
+const NO_STATUS: &str = "etcd refuses this user its status, so a restored etcd cannot be told \
+    from a sound one. It gives no warrants, and shards that lack a replica can stop. Use etcd \
+    3.5.32, 3.6.12 or later, give the user the role root, or add a fourth server";
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Stamp {
     cluster_id: u64,
@@ -38,6 +42,7 @@ impl Stamp {
 impl Etcd {
     /// Runs `mark` if etcd has been restored since it was last stamped, and keeps the stamp fresh.
     /// Returns a revision from which every reading shows what `mark` has done, here or elsewhere.
+    /// It fails if etcd hides how far its log has come, since a restore could then pass.
     pub(in crate::source) fn check_stamp(
         &self,
         mark: impl FnOnce() -> Result<(), Error>,
@@ -54,15 +59,21 @@ impl Etcd {
         let revisions =
             progress.map_or(0, |it| it.header.revision - (pair.mod_revision - 1).max(1));
         let renew = || self.transact(&Txn::new([], [Step::put(key, to_json(&now), None)]));
+        let mut stamped_at = pair.mod_revision;
         if !now.continues(earlier, revisions.try_into().unwrap_or(0)) {
             mark()?;
-            return Ok(renew()?.header.revision);
-        }
-        if now.outdates(earlier) {
+            stamped_at = renew()?.header.revision;
+        } else if now.outdates(earlier) {
             // A full etcd still gives warrants.
             drop(renew());
         }
-        Ok(pair.mod_revision)
+        progress.map(|_| stamped_at).ok_or_else(|| Error::Etcd(NO_STATUS.into()))
+    }
+
+    /// Advice for an operator, if etcd refuses what [`Self::check_stamp`] needs.
+    pub(in crate::source) fn hidden_status(&self) -> Option<&'static str> {
+        let progress = self.call(async |client| client.progress().await);
+        matches!(progress, Ok(None)).then_some(NO_STATUS)
     }
 }
 

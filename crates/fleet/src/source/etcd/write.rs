@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use oncue_cache::{EtcdEntry, ShardMap};
-use oncue_etcd::api::{Compare, Keys, Step, Txn};
+use oncue_etcd::api::{Code, Compare, Keys, Step, Txn};
 
 use super::format::{CLOSED, FORMAT, Head, Snapshot, Version, hash};
 use super::history::History;
@@ -138,6 +138,19 @@ impl Etcd {
             conditions.extend((number == 0).then(|| Compare::exists(&key)));
         }
         Ok(Some(Snapshot { version, id, pieces }))
+    }
+
+    /// Advice for an operator, if this user may not compact.
+    pub(in crate::source) fn refused_compaction(&self) -> Option<&'static str> {
+        let advice = "etcd does not let this user compact its history, so it will fill up unless \
+            it runs with --auto-compaction-retention=24h";
+        // etcd checks the right first, and then refuses a revision that is yet to come.
+        let is_denied = self.client.call(async |client| match client.compact(i64::MAX).await {
+            Err(status) if status.code() == Code::PermissionDenied => Ok(true),
+            Err(status) if status.code() == Code::OutOfRange => Ok(false),
+            other => other.map(|()| false),
+        });
+        matches!(is_denied, Ok(true)).then_some(advice)
     }
 
     /// A change of the map matters more, so a failure is only logged.
