@@ -69,12 +69,14 @@ fn c_string(text: impl Display) -> CString {
 
 /// Keeps an error for `oncue_error`.
 fn noted<T>(result: Result<T, impl Display>) -> Option<T> {
-    result.map_err(|error| LAST_ERROR.set(c_string(error))).ok()
+    // The program may be calling from a destructor that runs after this one's.
+    result.map_err(|error| LAST_ERROR.try_with(|last| last.replace(c_string(error)))).ok()
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn oncue_error() -> *const c_char {
-    LAST_ERROR.with_borrow(|error| error.as_ptr())
+    let unkept = c"this thread is ending, so its error was not kept";
+    LAST_ERROR.try_with(|error| error.borrow().as_ptr()).unwrap_or(unkept.as_ptr())
 }
 
 #[unsafe(no_mangle)]

@@ -1,7 +1,8 @@
 //! Services and their requests.
 
 use std::ffi::{CString, c_char, c_int};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use futures_channel::oneshot;
 use oncue::{Attachment, Buffer, Context, Failure, RawMethod, Time};
@@ -10,6 +11,7 @@ use crate::client::{Client, Owner};
 use crate::{Bytes, Data, Text, c_string, noted};
 
 const ALREADY_RUN: &str = "this service has been run; make another with oncue_service_new";
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// An `oncue_service`.
 struct Service {
@@ -17,6 +19,8 @@ struct Service {
     owner: Owner,
     /// Until it runs.
     handlers: Mutex<Option<oncue::Service>>,
+    /// Each request that C holds has a weak reference to it.
+    requests: Arc<()>,
 }
 
 /// An `oncue_request`.
@@ -27,6 +31,7 @@ struct Request {
     trace: Option<[CString; 2]>,
     client: Client,
     answer: oneshot::Sender<Result<Buffer, Failure>>,
+    _counted: Weak<()>,
 }
 
 type Handler = extern "C" fn(Data, Box<Request>);
@@ -34,8 +39,8 @@ type Handler = extern "C" fn(Data, Box<Request>);
 #[unsafe(no_mangle)]
 extern "C" fn oncue_service_new(name: Text, socket_path: Text) -> Box<Service> {
     let handlers = Some(oncue::Service::new(name.read().leak())).into();
-    Service { attachment: Attachment::to(socket_path.read()), handlers, owner: Owner::default() }
-        .into()
+    let attachment = Attachment::to(socket_path.read());
+    Service { attachment, handlers, owner: Owner::default(), requests: Arc::default() }.into()
 }
 
 #[unsafe(no_mangle)]
@@ -45,12 +50,13 @@ extern "C" fn oncue_service_handle(
     handler: Handler,
     data: Data,
 ) -> c_int {
-    let owner = Owner::clone(&service.owner);
+    let (owner, requests) = (Owner::clone(&service.owner), Arc::clone(&service.requests));
     let start = move |context: Context, body| {
         let (answer, answered) = oneshot::channel();
         let trace = context.trace().map(|trace| [c_string(trace), c_string(trace.state())]);
         let client = Client::attached(context.client(), &owner);
-        handler(data, Request { body, deadline: context.deadline(), trace, client, answer }.into());
+        let (deadline, _counted) = (context.deadline(), Arc::downgrade(&requests));
+        handler(data, Request { body, deadline, trace, client, answer, _counted }.into());
         async { answered.await.expect("C can free a request only by ending it") }
     };
     let mut handlers = service.handlers.lock().expect("nothing panics under this lock");
@@ -68,6 +74,10 @@ extern "C" fn oncue_service_run(service: &Service) -> c_int {
     let handlers = service.handlers.lock().expect("nothing panics under this lock").take();
     let serve = |handlers| noted(service.attachment.serve(handlers));
     let served = noted(handlers.ok_or(ALREADY_RUN)).and_then(serve);
+    // A read whose caller has gone is dropped here, but C still has it, and may be using its state.
+    while served.is_some() && Arc::weak_count(&service.requests) > 0 {
+        std::thread::sleep(POLL_INTERVAL);
+    }
     oncue_log::flush();
     served.map_or(-1, |()| 0)
 }

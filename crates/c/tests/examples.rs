@@ -15,6 +15,7 @@ use oncue_testing::{Need, require, wait_until};
 
 const GREET: RawMethod = Method::raw_read("hello", "greet");
 const TRACEPARENT: &str = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+const PATIENCE: Duration = Duration::from_secs(30);
 const CRATE: &str = env!("CARGO_MANIFEST_DIR");
 
 /// Cargo puts the library beside this test.
@@ -170,6 +171,50 @@ fn a_service_in_a_child_of_fork_logs_although_its_parent_has_run_one() {
     let output = Command::new(program).current_dir(scratch.path()).output().unwrap();
     let log = String::from_utf8(output.stderr).unwrap();
     assert_eq!(["parent.sock", "child.sock"].map(|it| log.contains(it)), [true; 2], "{log}");
+}
+
+#[test]
+fn a_program_may_call_from_its_destructors() {
+    if !require(Need::Compilers) {
+        return;
+    }
+    let scratch = Scratch::new().unwrap();
+    let source = Path::new(CRATE).join("tests/endings.cpp");
+    let program = compile("g++", "-std=c++17", &source, scratch.path());
+    let secret = scratch.path().join("secret");
+    Secret::of_this_process().save(&secret).unwrap();
+    let hello = Service::new("hello").handle(GREET, |_, name| Ok(name));
+    let host = Host::bind(patient()).unwrap().service(hello).start().unwrap();
+    let output =
+        Command::new(program).arg(secret).arg(host.address().to_string()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(output.stdout, b"thread\nthread_local\nkey\nmain\natexit\nstatic\n");
+}
+
+#[test]
+fn a_run_waits_for_a_request_whose_caller_has_gone() {
+    if !require(Need::Compilers) {
+        return;
+    }
+    let scratch = Scratch::new().unwrap();
+    let source = Path::new(CRATE).join("tests/keeps.c");
+    let program = compile("gcc", "-std=c11", &source, scratch.path());
+    let socket = scratch.path().join("attach.sock");
+    let attachments = AttachConfig::new(&socket, [Attachable::new("keeps")]);
+    let attachments = AttachConfig { hang_limit: PATIENCE, ..attachments };
+    let host = Host::bind(patient()).unwrap().attachments(attachments).start().unwrap();
+    let mut service = Launch::new(program).args([&socket]).spawn().unwrap();
+    let client = host.client().with_timeout(Duration::from_millis(200));
+    let shard = client.shard(&[host.address()]).unwrap();
+    wait_until("the service has ended", || {
+        drop(block_on(client.call(&shard, Method::raw_read("keeps", "read"), vec![].into())));
+        service.exit_status().is_some()
+    });
+    assert!(service.wait().success());
+}
+
+fn patient() -> Config {
+    Config { core_wait_max: PATIENCE, ..Config::new("127.0.0.1:0".parse().unwrap()) }
 }
 
 #[test]

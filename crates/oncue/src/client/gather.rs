@@ -180,7 +180,7 @@ impl Sink for Gathered {
                     continue;
                 }
                 Some(_) => {
-                    call.first_replica = call.replicas.choose_again(now, &call, rand::random())
+                    call.first_replica = call.replicas.choose_again(now, &call, super::dice::roll())
                 }
                 None => {}
             }

@@ -1,6 +1,7 @@
 //! Making calls.
 
 mod alarm;
+mod dice;
 mod endpoint;
 mod gather;
 #[cfg(all(test, shuttle))]
@@ -337,7 +338,7 @@ impl Client {
             return Ticket::default();
         }
         call.started_at = now;
-        call.first_replica = shard.0.choose(now, method.id.service, rand::random());
+        call.first_replica = shard.0.choose(now, method.id.service, dice::roll());
         self.identity.link.start(call, (sink, token), cancel_id)
     }
 

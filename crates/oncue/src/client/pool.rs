@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use oncue_proto::{Origin, REPLICAS_MAX, Replicas, Route};
+use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::Shard;
@@ -33,7 +34,7 @@ pub struct Pool {
 
 impl Pool {
     pub(super) fn new(origin: Arc<Origin>, mut ring: Box<[Arc<Route>]>, link: &Link) -> Self {
-        ring.shuffle(&mut rand::rng());
+        super::dice::with(|dice| ring.shuffle(dice));
         let all = || Shard::of(Replicas::new(Arc::clone(&origin), ring.iter().cloned()));
         let whole = (ring.len() <= REPLICAS_MAX).then(all);
         Self { origin, ring, whole, near: None, host: link.host_addresses() }
@@ -60,7 +61,8 @@ impl Pool {
         if let Some(shard) = self.near.as_ref().filter(answers).or(self.whole.as_ref()) {
             return shard.clone();
         }
-        let (before, after) = self.ring.split_at(rand::random_range(..self.ring.len()));
+        let start = super::dice::with(|dice| dice.random_range(..self.ring.len()));
+        let (before, after) = self.ring.split_at(start);
         let own = self.host.as_ref().and_then(|host| host.load().first().copied());
         let is_in_reach =
             |it: &&Arc<Route>| own.is_none_or(|own| share_ip_version(own, it.address()));

@@ -25,7 +25,7 @@ struct Burst {
 pub(super) fn draw(now: Time) -> u16 {
     thread_local!(static LAST: Cell<Burst> = Cell::default());
     LAST.with(|last| {
-        last.set(last.get().with_call(now, rand::random));
+        last.set(last.get().with_call(now, super::dice::roll));
         last.get().draw
     })
 }

@@ -142,7 +142,7 @@ impl Routes {
         }
         let mtu = link.route_mtu(address).unwrap_or(usize::MAX);
         let lane = self.first_lane + Route::deal_lane(self.made, link.cores());
-        let route = Arc::new(Route::new(address, lane, rand::random()).with_mtu(mtu));
+        let route = Arc::new(Route::new(address, lane, super::dice::roll()).with_mtu(mtu));
         self.made += 1;
         self.by_address.insert(address, Arc::downgrade(&route));
         route

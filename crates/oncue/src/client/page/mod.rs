@@ -88,7 +88,7 @@ enum Stage {
 
 impl Page {
     pub(super) fn new(client: &Client) -> Self {
-        let priority = Some(client.priority_or(rand::random));
+        let priority = Some(client.priority_or(super::dice::roll));
         let mut client = Client { priority, ..client.clone() };
         Self {
             span: PageSpan::start(&mut client.trace),
@@ -260,11 +260,12 @@ impl Page {
         if calls.len() == 1 && unmade.is_empty() {
             let (mut call, token) = calls.remove(0);
             call.started_at = now;
-            call.first_replica = call.replicas.choose(now, call.method.service, rand::random());
+            call.first_replica =
+                call.replicas.choose(now, call.method.service, super::dice::roll());
             let id = Some(oncue_host::new_cancel_id());
             return tickets.push(identity.link.start(call, (Arc::clone(round), token), id));
         }
-        oncue_proto::plan_page(now, calls, &mut rand::rng());
+        super::dice::with(|dice| oncue_proto::plan_page(now, calls, dice));
         if !batched.is_empty()
             && let Some((mut batches, sink)) =
                 gather((identity, now), (calls, unmade), batched, round)
