@@ -31,6 +31,8 @@ It found two faults in the first version of this design:
 - **Two servers with one heir left three, unannounced** (seed 302). The command had counted on a third newcomer that never started. Now no steward weakens the rule at all. It waits, and the status asks for the command again.
 - **A first replica makes a server a steward, and so a recorder in another's place** (seeds 4902 and 8767). Starting a move had seemed to be no change of the recorders. Now a step's moves are judged together.
 
+Seed 13640 was the search's own mistake. It counted as serving a shard whose recorder was only about to catch up, which a new server that is silent then holds up. That is so of any `add`.
+
 ## What is left
 
 - All of a step's new moves wait if one of them would stop a shard. That lasts until another recorder of that shard is sound.

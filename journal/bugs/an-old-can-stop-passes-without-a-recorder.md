@@ -6,8 +6,10 @@
 
 **Cause.** That release takes a map file to need no leases, and new servers granted its reservation.
 
-**Fix.** A reservation names the newest format that its caller knows, and a server denies one that is older than its map's. It denies one that names none if its cluster takes leases from recorders. The command also checks the map's format itself.
+**Fix.** A reservation names the newest format that its caller knows, and a server denies one that is older than its map's. One that names none counts as 13, so it is denied from format 14. The command also checks the map's format itself.
 
-**Test.** `a_can_stop_that_names_no_format_gets_no_reservation`.
+The first fix denied it at format 13 too. But the command of 0.2.0 sends the same bytes, and a cluster that goes back to that release must be able to use it.
 
-**Cost.** The command of 0.2.0 sends the same bytes, so it is denied too. To go back to 0.2.0, ask each server's `/can-stop`, or keep this release's program for the command. Denying only from a later format would have spared that, and left the bug in every cluster that has yet to raise its format.
+**Test.** `a_can_stop_gets_a_reservation_only_if_it_knows_the_maps_format`.
+
+**What is left.** Until a cluster raises its format beyond 13, the command of `0d5881fc` can still pass wrongly. A server could call its recorders before it grants such a reservation, but that would be code only for a release that is no longer supported.

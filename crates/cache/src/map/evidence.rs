@@ -5,6 +5,7 @@ use oncue_store::{LARGE_CLUSTER, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{CacheEntry, ServerEntry, ShardMap};
+use crate::Error;
 
 /// One server in this many may be passed over.
 const ABSENCE_RATIO: usize = 10;
@@ -36,6 +37,27 @@ impl ShardMap {
     /// Whether it names an epoch of any shard.
     pub(crate) fn is_founded(&self) -> bool {
         self.caches.iter().flat_map(|cache| &cache.epochs).any(|epoch| epoch.number > 0)
+    }
+
+    /// Fails if this is a later version of the map `before`, and has lost the founding of a shard.
+    /// Its replicas would stop, and no copy of the map would show that they are not new.
+    pub(crate) fn check_keeps_foundings(&self, before: &Self) -> Result<(), Error> {
+        let has_lost = |theirs: &&CacheEntry| {
+            self.cache(&theirs.name).is_ok_and(|ours| {
+                let mut changed = ours.epochs.differences(&theirs.epochs);
+                changed.any(|it| ours.epoch(it).number == 0 && theirs.epoch(it).number > 0)
+            })
+        };
+        let is_later = self.cluster == before.cluster && self.version >= before.version;
+        let Some(cache) = before.caches.iter().find(has_lost).filter(|_| is_later) else {
+            return Ok(());
+        };
+        Err(Error::Invalid(format!(
+            "this map lacks the `epochs` of {}, as a copy from before its founding does; edit the \
+             latest `last.toml` from the servers' data folders, and give it version {}",
+            cache.name,
+            self.version.saturating_add(1)
+        )))
     }
 
     /// The servers that hold replicas and are to keep them.

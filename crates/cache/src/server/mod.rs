@@ -167,6 +167,7 @@ impl Server {
         check_routes(&config.map, &held, &client)?;
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &held, None)?;
+        disk.check_foundings(&config.map)?;
         let (records, epochs) = disk.load_records(&config.map)?;
         shared.records.store(Arc::new(records));
         *shared.vouching.lock() = Vouching::new(epochs);
@@ -307,6 +308,7 @@ impl Server {
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
     /// part in no recovery election.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
+        map.check_keeps_foundings(&self.shared.map.load())?;
         exit_on_panic("following the map", || self.keeper.lock().follow(map))
     }
 

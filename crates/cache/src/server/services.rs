@@ -182,15 +182,14 @@ fn stage(shared: &Shared, context: &Context, payload: Buffer) -> Result<Buffer, 
 }
 
 /// The caller goes on to judge whether this server can stop, so it must know the map's rules. One
-/// that names no format may be `0d5881fc`, which knows nothing of the recorders' warrants.
+/// that names no format knows 13 at most.
 fn reserve(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
     if let Some(receipt) = addressed_here(shared, request)? {
         shared.reservation.lock().undo(receipt);
         return Ok(Buffer::new());
     }
-    let named = addressed_here::<(Option<admin::Receipt>, u32)>(shared, request).ok();
-    let map = shared.map.load();
-    if named.map_or(map.has_recorder_quorum(), |(_, format)| format < map.format()) {
+    let named = addressed_here::<(Option<admin::Receipt>, u32)>(shared, request);
+    if named.map_or(13, |(_, format)| format) < shared.map.load().format() {
         return Err(Failure::Denied(format!(
             "this command is too old to tell whether {} can stop; use the server's own release of \
              `oncue`, or ask its `/can-stop`",

@@ -175,3 +175,20 @@ fn a_folder_whose_log_no_longer_names_its_owner_is_refused_to_another_server() {
     assert!(fs::read(path).unwrap() == log && !cluster.folder(0).join("damaged").exists());
     cluster.try_start(0).unwrap();
 }
+
+#[test]
+fn a_server_refuses_a_later_map_that_has_lost_its_founding() {
+    let mut cluster = Cluster::stopped(3, 2, |_| {});
+    cluster.start_all();
+    let founded = cluster.map.clone();
+    cluster.map.version += 1;
+    cluster.map.caches[0].epochs = vec![founded.caches[0].epoch(0)].into();
+    let error = cluster.server(0).follow(&cluster.map).unwrap_err().to_string();
+    assert!(error.contains("lacks the `epochs` of test"), "{error}");
+    write(&cluster.session(), Write::set("key", "value"));
+    let path = Server::kept_map(&cluster.folder(0));
+    wait_until("it has saved its map", || ShardMap::load(&path).is_ok_and(|it| it == founded));
+    cluster.stop(0);
+    assert_eq!(cluster.try_start(0).unwrap_err().to_string(), error);
+    assert_eq!(ShardMap::load(&path).unwrap(), founded);
+}

@@ -117,20 +117,26 @@ fn a_handed_epoch_outlasts_a_restart_and_makes_older_copies_of_the_folder_suspec
     }
 }
 
-/// The request is that of `0d5881fc`, which takes a map file to need no warrants.
+/// Releases up to 0.2.0 name none.
 #[test]
-fn a_can_stop_that_names_no_format_gets_no_reservation() {
+fn a_can_stop_gets_a_reservation_only_if_it_knows_the_maps_format() {
     let cluster = beside_recorders(1);
-    let (client, map) = (cluster.client().with_timeout(WARRANT_WAIT), &cluster.map);
-    let request = oncue_store::encode(&((&map.cluster, "s0"), None::<admin::Receipt>));
+    let (client, map) = (cluster.client(), &cluster.map);
     let method = oncue::Method::raw_write(oncue::STORE_SERVICE, "reserve");
     let shard = client.shard(&[map.servers[0].address]).unwrap();
-    wait_until("it is denied", || {
-        let answer = block_on(client.call(&shard, method, request.clone().into())).into_result();
-        answer.is_err_and(|it| it.to_string().contains("too old"))
-    });
-    let reserve = || block_on(admin::reserve(&client, &map.cluster, &map.servers[0])).into_result();
-    wait_until("this release gets one", || matches!(reserve(), Ok(Some(_))));
+    for format in [None, Some(map.format() - 1), Some(map.format())] {
+        let mut request = oncue_store::encode(&((&map.cluster, "s0"), None::<admin::Receipt>));
+        request.extend(format.iter().flat_map(oncue_store::encode));
+        wait_until("it is answered as its format deserves", || {
+            let answer = block_on(client.call(&shard, method, request.clone().into()));
+            match answer.into_result() {
+                Ok(_) => format.unwrap_or(13) >= map.format(),
+                Err(error) => {
+                    format.unwrap_or(13) < map.format() && error.to_string().contains("too old")
+                }
+            }
+        });
+    }
 }
 
 #[test]

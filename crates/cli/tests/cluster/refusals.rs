@@ -208,3 +208,20 @@ fn a_mistyped_name_is_not_replaced_though_a_finished_replacement_may_be_repeated
         }
     }
 }
+
+#[test]
+fn the_status_fails_on_a_copy_that_lacks_a_cache_whatever_its_version() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let mut old = oncue_cache::ShardMap::load(cluster.map.as_ref()).unwrap();
+    printed(run(&cluster, "cache add two --shards 1"));
+    let path = folder.path().join("old.toml");
+    for (version, why) in [(old.version, "is behind the servers"), (99, "have the cache two")] {
+        old.version = version;
+        old.save(&path).unwrap();
+        wait_until(why, || {
+            let output = oncue(&["cluster", "status", "--map", path.to_str().unwrap()]);
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(why)
+        });
+    }
+}

@@ -104,12 +104,23 @@ pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result
     )))
 }
 
-/// The map of a home that was `closed`, with the quotas that it has `later` had in another. A quota
-/// has no version of its own, so only that other home can tell a new one from a stale one.
-pub(super) fn with_later_quotas(closed: &ShardMap, later: &ShardMap) -> ShardMap {
+/// The map of a home that was `closed`, with the quotas and the servers' states that it has `later`
+/// had in another. Those have no versions of their own, so only that other home can tell a new one
+/// from a stale one.
+pub(super) fn with_later_wishes(closed: &ShardMap, later: &ShardMap) -> ShardMap {
     let mut map = closed.clone();
-    for cache in map.caches.iter_mut().filter(|_| later.version > closed.version) {
+    if later.version <= closed.version {
+        return map;
+    }
+    for cache in &mut map.caches {
         cache.quota_mib = later.cache(&cache.name).map_or(cache.quota_mib, |it| it.quota_mib);
+    }
+    for index in (0..map.servers.len()).rev() {
+        match later.server_index(&map.servers[index].name) {
+            Ok(it) => map.servers[index].state.clone_from(&later.servers[it].state),
+            // If it had replicas, their moves show which map is the later.
+            Err(_) => drop(map.remove_server(index)),
+        }
     }
     map
 }

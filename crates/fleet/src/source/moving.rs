@@ -10,7 +10,7 @@ use super::etcd::{Etcd, Stored};
 use super::file::MapFile;
 use super::home::{HOMES_MAX, home_of};
 use super::lineage::{
-    check_current, check_follows, check_unedited, check_whole, with_later_quotas,
+    check_current, check_follows, check_unedited, check_whole, with_later_wishes,
 };
 use crate::steward::Survey;
 use crate::{Error, invalid};
@@ -238,7 +238,7 @@ fn check_arrival(
 ) -> impl Fn(&ShardMap, Option<&ShardMap>) -> Result<(), Error> {
     let closed = found.moved_to().and(found.map()).map(Arc::as_ref);
     move |own, stored| match closed.zip(left).filter(|_| stored == closed) {
-        Some((closed, left)) => check_follows(own, Some(&with_later_quotas(closed, left))),
+        Some((closed, left)) => check_follows(own, Some(&with_later_wishes(closed, left))),
         None => check_follows(own, stored),
     }
 }

@@ -22,6 +22,11 @@ impl Disk {
         self.saved_map().digest.and(kept.as_ref()?.stamped_panel())
     }
 
+    /// Fails if `map` has lost a founding that the copy has.
+    pub(in crate::server) fn check_foundings(&self, map: &ShardMap) -> Result<(), Error> {
+        self.kept_map.lock().iter().try_for_each(|kept| map.check_keeps_foundings(kept))
+    }
+
     /// Puts `map` in the place of the copy.
     pub(super) fn replace_map(&self, map: &ShardMap) -> Result<(), Error> {
         let mut kept = self.kept_map.lock();

@@ -62,6 +62,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let with_copies = map.caches.iter().filter(|cache| cache.copies.is_some());
     lines.extend(with_copies.map(|cache| super::copies::describe(&map, cache)));
     lines.extend(source.unchecked_refill().filter(|_| !map.has_recorder_quorum()));
+    let withheld = freshness.as_ref().ok().and_then(|_| source.withheld_warrants());
+    lines.extend(withheld.clone());
     match freshness {
         Ok(_) => lines.extend(source.unrecorded()),
         Err(error) => lines.push(format!("shards cannot move: {error}")),
@@ -95,6 +97,16 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     ensure!(fatal_domains.is_none(), "the loss of one failure domain would stop shards");
     // Its shards serve now, but none would after a power cut.
     ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
+    // The shards that it does not show may have stopped.
+    ensure!(set_back.is_none(), "this map is behind the servers");
+    // A cache may have been added meanwhile.
+    let unlisted = survey.caches.values().flatten().find(|name| map.cache(name).is_err());
+    if let Some(name) =
+        unlisted.filter(|it| source.refresh().is_err() || source.latest().cache(it).is_err())
+    {
+        return Err(crate::commands::cache::map_lacks(name));
+    }
+    ensure!(withheld.is_none(), "etcd gives no warrants");
     Ok(())
 }
 

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 use std::time::Duration;
 
-use oncue_cache::{EtcdEntry, ShardMap};
-use oncue_fleet::{Error, MapSource};
+use oncue_cache::{EtcdEntry, ServerEntry, ShardMap};
+use oncue_fleet::{Error, MapSource, edits};
 use oncue_testing::wait_until;
 
 use super::{Etcd, KEY, fleet, set_repair};
@@ -141,6 +141,21 @@ fn the_map_moves_back_after_a_change_of_a_quota() {
     move_to(&path, &etcd.url, "/new").unwrap().edit(set_quota).unwrap();
     let back = move_to(&path, &etcd.url, KEY).unwrap();
     assert_eq!(back.refresh().unwrap().caches[0].quota_mib, quota);
+}
+
+#[test]
+fn the_map_moves_back_after_a_recorder_was_drained_or_removed() {
+    for change in [edits::drain, edits::remove] {
+        let Some((etcd, map)) = begin(4) else { return };
+        let recorder = ServerEntry::new("r", ([10, 9, 9, 9], 7400).into());
+        let recorder = ServerEntry { recorder_only: true, ..recorder };
+        let map = etcd.open(&map).edit(|map| edits::add(map, &recorder)).unwrap();
+        let path = etcd.copy(&map, &etcd.url).0;
+        let later =
+            move_to(&path, &etcd.url, "/new").unwrap().edit(|map| change(map, "r")).unwrap();
+        let back = move_to(&path, &etcd.url, KEY).unwrap();
+        assert_eq!(back.refresh().unwrap().servers, later.servers);
+    }
 }
 
 #[test]

@@ -68,10 +68,14 @@ impl Health {
     fn serving(&self, map: &ShardMap, shards: &[Shard]) -> BTreeSet<u64> {
         let mut later = self.clone();
         later.catch_up(map, shards);
+        later.serving_now(map, shards)
+    }
+
+    fn serving_now(&self, map: &ShardMap, shards: &[Shard]) -> BTreeSet<u64> {
         let is_warranted = |shard: &Shard| {
             let recorders = Self::recorders(map, shard);
             let gives = |it: &&String| {
-                !self.unsaving.contains(*it) && later.sure.contains(&((*it).clone(), shard.0))
+                !self.unsaving.contains(*it) && self.sure.contains(&((*it).clone(), shard.0))
             };
             let quorum = oncue_store::warrant_quorum(recorders.len(), map.counted().count());
             !map.has_recorder_quorum() || recorders.iter().filter(gives).count() >= quorum
@@ -237,7 +241,8 @@ impl Trial {
 
     #[track_caller]
     fn check_stops_nothing(&self, before: &ShardMap, shards: &[Shard]) {
-        let [now, then] = [before, &self.fleet.map].map(|map| self.health.serving(map, shards));
+        let now = self.health.serving_now(before, shards);
+        let then = self.health.serving(&self.fleet.map, shards);
         assert!(now.is_subset(&then), "an edit has stopped a shard");
     }
 
