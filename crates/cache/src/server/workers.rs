@@ -116,7 +116,7 @@ impl Worker {
             self.insist(write).map(|()| took += started.elapsed())
         };
         if has_batch {
-            timed(&|| self.disk.log.write(by_id.clone()))?;
+            timed(&|| self.disk.save(by_id.clone()))?;
         }
         let [before, after] = Stamping::sort_reports(saves, self.disk.shows_own_end());
         if !before.is_empty() {

@@ -89,6 +89,11 @@ impl Changes {
         self.noted.capacity() as u64 * CHANGE_BYTES
     }
 
+    /// Whether a snapshot would have any piece of it.
+    pub(crate) fn is_used(&self) -> bool {
+        self.count_max > 0 || !self.noted.is_empty()
+    }
+
     pub(super) fn into_noted(self) -> impl Iterator<Item = Noted> {
         self.noted.into_iter()
     }

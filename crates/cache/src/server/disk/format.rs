@@ -10,7 +10,8 @@
 //! 3. the stamp, in place.
 //!
 //! A crash may leave any of them behind, and the next start raises the rest. That is as far as
-//! [`FORMAT`]. A later one comes from the map, takes the first two steps, and is then in force.
+//! [`FORMAT`]. A later one takes the first two steps, and is then in force. It comes from the map,
+//! or from the first entry or snapshot that needs it, if a leader's map is ahead of this server's.
 //!
 //! A snapshot has its own number, which it keeps until it is replaced. Copies in `set-aside/` and
 //! `damaged/` never change.
@@ -21,7 +22,7 @@ use oncue_store::{decode, encode};
 
 use crate::Error;
 
-/// What a start raises a folder to. Beyond that, the identity in the log follows the map's format.
+/// What a start raises a folder to. Beyond that, the identity in the log has the format.
 pub(super) const FORMAT: u32 = crate::format::FIRST_IN_MAPS;
 /// The first format that was released. Every later release reads it, so this never rises.
 const OLDEST: u32 = 11;

@@ -55,7 +55,7 @@ pub(super) fn replicas(saved: &[u8]) -> (BTreeMap<u64, String>, Seats) {
 }
 
 /// The server and the replicas that a folder was last used for. It is kept in the log.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
     /// First in every format. It speaks for a folder whose stamp is missing or damaged.
     pub(super) format: u32,
@@ -63,9 +63,12 @@ pub(super) struct Identity {
     server: String,
     map_version: u64,
     replicas: Vec<ReplicaIdentity>,
+    /// That map's format, if a leader's entries have taken the folder beyond it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    map_format: Option<u32>,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct ReplicaIdentity {
     shard_id: u64,
     cache: String,
@@ -83,18 +86,37 @@ impl Identity {
         };
         let replicas = holdings.iter().map(identify).collect();
         let (cluster, server) = (map.cluster.clone(), server.into());
-        Self { format: map.format(), cluster, server, map_version: map.version, replicas }
+        let (format, map_version) = (map.format(), map.version);
+        Self { format, cluster, server, map_version, replicas, map_format: None }
     }
 
     /// Only what no map changes.
     pub(super) fn of_owner(cluster: &str, server: &str) -> Self {
         let (cluster, server) = (cluster.into(), server.into());
-        Self { format: FORMAT, cluster, server, map_version: 0, replicas: Vec::new() }
+        Self {
+            format: FORMAT,
+            cluster,
+            server,
+            map_version: 0,
+            replicas: Vec::new(),
+            map_format: None,
+        }
     }
 
     /// Its owner, in this format unless it has a later one.
     pub(super) fn raised_to(&self, format: u32) -> Self {
         Self { format: format.max(self.format), ..Self::of_owner(&self.cluster, &self.server) }
+    }
+
+    /// The same, for a folder that has at least this format, whatever its map says.
+    pub(super) fn in_folder_of(&self, format: u32) -> Self {
+        let format = format.max(self.format);
+        let map_format = Some(self.map_format()).filter(|&it| it < format);
+        Self { format, map_format, ..self.clone() }
+    }
+
+    fn map_format(&self) -> u32 {
+        self.map_format.unwrap_or(self.format)
     }
 
     pub(super) fn to_bytes(&self) -> Vec<u8> {
@@ -140,8 +162,9 @@ impl Identity {
         if *cluster != self.cluster {
             return Err(format!("belongs to the cluster {cluster}; use that cluster's map"));
         }
-        if saved.format > self.format {
-            return Err(format!("is in format {}; use a map that has that format", saved.format));
+        if saved.map_format() > self.map_format() {
+            let format = saved.map_format();
+            return Err(format!("is in format {format}; use a map that has that format"));
         }
         if *map_version > self.map_version {
             return Err(format!(

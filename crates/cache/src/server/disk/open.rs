@@ -5,7 +5,10 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use oncue_store::{Epoch, Estate, Promises, Recovery, Settings, Snapshot};
+use oncue_store::{
+    Epoch, Estate, Promises, Recovery, Save, Settings, Snapshot, decode_record, format_of_entry,
+    format_of_snapshot,
+};
 
 use super::folder::{self, MAP_FILE, dated, free_bytes, is_corruption, snapshot_path};
 use super::identity::{self, Identity};
@@ -51,6 +54,8 @@ pub(in crate::server) struct Disk {
     pub(super) is_proved: bool,
     pub(super) folder: PathBuf,
     owner: Identity,
+    /// Held while the identity is replaced, which a new map and a new format both do.
+    identifying: parking_lot::Mutex<()>,
     pub(super) reserve_bytes: u64,
     /// The shards that should have a snapshot on the disk, each with its size.
     pub(super) with_snapshots: parking_lot::Mutex<BTreeMap<u64, u64>>,
@@ -131,6 +136,7 @@ impl Disk {
             kept_map: ShardMap::load(&folder.join(MAP_FILE)).ok().into(),
             folder,
             owner,
+            identifying: ().into(),
             reserve_bytes,
             with_snapshots: Default::default(),
             log_was_damaged,
@@ -256,7 +262,7 @@ impl Disk {
     }
 
     pub(in crate::server) fn has_carried_out(&self, change: &Change) -> bool {
-        self.log.identity() == Some(change.identity.to_bytes())
+        self.log.identity() == Some(change.identity.in_folder_of(self.log.format()).to_bytes())
     }
 
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
@@ -288,11 +294,41 @@ impl Disk {
                 fs::remove_file(&path).and_then(flush).map_err(Error::at(&path))?;
             }
         }
-        if change.identity.format > self.log.format() {
+        let _identifying = self.identifying.lock();
+        self.save_identity(&change.identity).map_err(Error::at(&self.folder))
+    }
+
+    /// It never lowers the folder's format.
+    fn save_identity(&self, identity: &Identity) -> io::Result<()> {
+        if identity.format > self.log.format() {
             // An earlier release looks there before it changes anything.
-            owner::keep(&self.folder, &self.owner.raised_to(change.identity.format));
+            owner::keep(&self.folder, &self.owner.raised_to(identity.format));
         }
-        self.log.set_identity(change.identity.to_bytes()).map_err(Error::at(&self.folder))
+        self.log.set_identity(identity.in_folder_of(self.log.format()).to_bytes())
+    }
+
+    /// Keeps out the releases that would misread what is about to be saved. A leader may send that
+    /// before this server's own map has the format.
+    fn raise_to(&self, format: u32) -> io::Result<()> {
+        if format <= self.log.format() {
+            return Ok(());
+        }
+        let _identifying = self.identifying.lock();
+        let saved = self.log.identity().and_then(|it| decode_record::<Identity>(&it).ok());
+        self.save_identity(&saved.as_ref().unwrap_or(&self.owner).in_folder_of(format))
+    }
+
+    /// As [`Log::write`], once the folder has the entries' format.
+    pub(in crate::server) fn save<'a>(
+        &self,
+        saves: impl Iterator<Item = (u64, &'a Save)> + Clone,
+    ) -> io::Result<()> {
+        // Only a folder that can still rise pays for the look.
+        if self.log.format() < crate::newest_format() {
+            let entries = saves.clone().flat_map(|(_, save)| &save.entries);
+            self.raise_to(entries.map(format_of_entry).fold(0, u32::max))?;
+        }
+        self.log.write(saves)
     }
 
     pub(in crate::server) fn log_folder(&self) -> PathBuf {
@@ -341,6 +377,7 @@ impl Disk {
         is_urgent: impl Fn() -> bool,
     ) -> io::Result<()> {
         self.check_room_for(&snapshot)?;
+        self.raise_to(format_of_snapshot(&snapshot))?;
         let path = self.snapshot_path(shard_id);
         let inode = self.snapshot_inode(shard_id);
         let whose = (shard_id, self.log.format());

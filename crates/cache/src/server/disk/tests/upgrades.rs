@@ -182,3 +182,34 @@ fn format_13_is_written_only_once_the_map_has_it_and_then_keeps_an_earlier_relea
         disk.log.replay(SHARD, |entry| assert!(entry.context.is_empty())).unwrap();
     }
 }
+
+#[test]
+fn a_leaders_entry_of_format_13_raises_a_folder_whose_map_is_behind() {
+    let (folder, behind) = (Folder::new(), ShardMap { format: Some(12), ..map() });
+    let follow = |disk: &Disk, map: &ShardMap| disk.carry_out(&disk.plan("s0", map, &[], None)?);
+    let formats = |disk: &Disk| {
+        [owner::read(folder.0.path()), disk.log.identity()]
+            .map(|it| decode::<u32>(&it.unwrap()).unwrap())
+    };
+    let save = |disk: &Disk, index, data: Vec<u8>| {
+        let entries = vec![Entry { index, data: data.into(), ..Entry::default() }];
+        let first = Save::beside_first(&Snapshot::first(Table::new(0), Epoch::FIRST));
+        disk.save([(SHARD, &Save { entries, ..first })].into_iter()).unwrap();
+    };
+    // Its time, its action and the time that was skipped. Dates follow in format 13.
+    let tick = encode(&(1u64, 0u32, 0u64));
+    let disk = folder.open();
+    follow(&disk, &behind).unwrap();
+    save(&disk, 1, tick.clone());
+    assert_eq!(formats(&disk), [12; 2]);
+    save(&disk, 2, [tick, encode(&Some((8u32, Vec::<u8>::new())))].concat());
+    assert_eq!(formats(&disk), [13; 2]);
+    drop(disk);
+
+    let disk = folder.open();
+    follow(&disk, &ShardMap { version: behind.version + 1, ..behind.clone() }).unwrap();
+    assert_eq!(formats(&disk), [13; 2]);
+    follow(&disk, &ShardMap { version: behind.version + 2, format: Some(13), ..map() }).unwrap();
+    let error = follow(&disk, &ShardMap { version: behind.version + 3, ..behind }).unwrap_err();
+    assert!(error.to_string().contains("is in format 13"), "{error}");
+}
