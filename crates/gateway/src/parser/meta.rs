@@ -13,7 +13,7 @@ use crate::look::{Look, Recache};
 /// With its letter.
 const OPAQUE_BYTES_MAX: usize = 32;
 
-/// What a meta command wants in its reply.
+/// What a meta command wants besides its change, which is mostly in its reply.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Echo {
     /// In the order asked.
@@ -22,6 +22,8 @@ pub struct Echo {
     pub with_value: bool,
     /// `q`: no reply to an `mg` that misses, or to a change that succeeds.
     pub is_quiet: bool,
+    /// `H`, which is not memcached's: the shard that an exported key was in, and of how many.
+    pub shard: Option<(u32, u32)>,
 }
 
 /// One flag of a reply.
@@ -67,7 +69,7 @@ struct Flags {
 }
 
 impl Flags {
-    /// `shown` has the letters of the fields that the command can give.
+    /// `shown` has the letters of the fields that the command can give, and `H` if it takes that.
     fn parse(
         key_word: &[u8],
         words: &[&[u8]],
@@ -92,6 +94,10 @@ impl Flags {
                 b'k' if is_base64 => Field::Text([b" k", key_word, b" b"].concat()),
                 b'k' => Field::Text([b" k", key_word].concat()),
                 b'c' | b'f' | b's' | b't' if !shown.contains(&letter) => continue,
+                b'H' if shown.contains(&letter) => {
+                    flags.echo.shard = Some(shard(token).ok_or(Rejection::BadToken)?);
+                    continue;
+                }
                 b'c' => Field::Cas,
                 b'f' => Field::Flags,
                 b's' => Field::Size,
@@ -149,6 +155,12 @@ impl Flags {
     }
 }
 
+/// `NUMBER/COUNT`.
+fn shard(token: &[u8]) -> Option<(u32, u32)> {
+    let (shard, count) = str::from_utf8(token).ok()?.split_once('/')?;
+    Some((shard.parse().ok()?, count.parse().ok()?)).filter(|(shard, count)| shard < count)
+}
+
 pub(super) fn get(key: &[u8], words: &[&[u8]], now: &UnixTime) -> Result<Command, Rejection> {
     let Flags { key, echo, ttl, creates, recache, .. } = Flags::parse(key, words, b"cfst", now)?;
     let lease = ttl.if_new.filter(|_| creates);
@@ -169,7 +181,11 @@ pub(super) fn set(
 ) -> Result<Storage, Rejection> {
     let length = number(length)?;
     let Flags { key, mut echo, ttl, cas, mode, invalidates, client_flags: flags, .. } =
-        Flags::parse(key, words, b"c", now)?;
+        Flags::parse(key, words, b"cH", now)?;
+    // The room for unconfirmed writes goes by their keys' own shards.
+    if echo.shard.is_some() && echo.is_quiet {
+        return Err(Rejection::UnknownFlag);
+    }
     let verb = match (mode.unwrap_or(b'S'), cas) {
         (b'E', _) => Verb::Add,
         (b'A', cas) => Verb::Append(cas.filter(|&cas| cas != 0)),

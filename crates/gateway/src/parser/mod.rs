@@ -161,6 +161,8 @@ pub enum Rejection {
     NoSuchStats,
     /// The gateway was told to refuse `flush_all`.
     FlushDisabled,
+    /// `ms` names a shard of another number of shards than the cache has.
+    OtherShardCount,
     /// A key that is said to be in base 64 is not.
     BadBase64,
     /// No meta command has this flag.

@@ -143,7 +143,11 @@ impl<Session: Store> Pipeline<'_, Session> {
         if !is_unheeded && self.queue.is_cut_before_next() {
             return;
         }
-        let Request { command, noreply, frame } = request;
+        let Request { mut command, noreply, frame } = request;
+        let chosen = if let Command::MetaWrite { echo, .. } = &command { echo.shard } else { None };
+        if chosen.is_some_and(|(_, count)| count as usize != self.calls.session.shards()) {
+            command = Command::Rejected(Rejection::OtherShardCount);
+        }
         let (command, mut charge) = self.pay_for(command, is_unheeded, STEP_COST_BYTES);
         self.count(&command);
         let dropped_for = match command {
@@ -180,7 +184,8 @@ impl<Session: Store> Pipeline<'_, Session> {
         let keys = keys.chain(std::iter::repeat(Bytes::from_static(b"*")));
         let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
-            let shard = if is_flush { index } else { shard_of(&key, shards) };
+            let own = || if is_flush { index } else { shard_of(&key, shards) };
+            let shard = chosen.map_or_else(own, |(shard, _)| shard as usize);
             let permit = is_unheeded.then(|| {
                 is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
                 Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))

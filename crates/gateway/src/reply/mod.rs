@@ -138,6 +138,9 @@ pub(crate) fn rejection(rejection: Rejection) -> Cow<'static, str> {
             let advice = "split them, or raise --timeout-ms";
             return format!("SERVER_ERROR too many keys; the limit is {keys}, so {advice}").into();
         }
+        Rejection::OtherShardCount => {
+            "CLIENT_ERROR the key's writer chose its shard; use a cache with as many shards as H has"
+        }
         Rejection::BadBase64 => "CLIENT_ERROR error decoding key",
         Rejection::UnknownFlag => "CLIENT_ERROR invalid flag",
         Rejection::RepeatedFlag => "CLIENT_ERROR duplicate flag",
