@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,8 @@ pub(crate) enum Outlook {
 struct View {
     /// Each shard's replicas, if it has any, and what its calls say that they are for.
     pools: Vec<Option<(Pool, Part)>>,
+    /// By shard, what is set once the count has changed. One for all would be a busy cache line.
+    retirements: Vec<Arc<AtomicBool>>,
     outlook: Outlook,
 }
 
@@ -60,7 +63,11 @@ impl Hosts {
         let (mut kept, view) = (self.0.is_near.lock(), self.0.view.load());
         let near = |(pool, part): (Pool, Part)| (pool.with_near(&is_near), part);
         let pools = view.pools.iter().map(|it| it.clone().map(near)).collect();
-        self.0.view.store(Arc::new(View { pools, outlook: view.outlook }));
+        self.0.view.store(Arc::new(View {
+            pools,
+            retirements: view.retirements.clone(),
+            ..**view
+        }));
         *kept = Box::new(is_near);
     }
 
@@ -76,7 +83,7 @@ impl Hosts {
         let part_in = move |view: &View| {
             view.pools.get(shard_at(hash, view.pools.len()))?.as_ref().map(|it| it.1)
         };
-        let shard = self.draw(&view.pools, shard_at(hash, view.pools.len()))?;
+        let shard = self.draw(view, shard_at(hash, view.pools.len()))?;
         if view.outlook == Outlook::Steady {
             return Ok(shard);
         }
@@ -99,7 +106,7 @@ impl Hosts {
     pub fn shard(&self, number: usize, count: usize) -> Result<Shard, Error> {
         let (view, service) = (self.0.view.load(), &self.0.service);
         match view.pools.len() {
-            now if now == count || now == 0 => self.draw(&view.pools, number),
+            now if now == count || now == 0 => self.draw(&view, number),
             now => Err(Error::Invalid(format!(
                 "{service} has {now} shards now, and not {count}; ask each of them anew"
             ))),
@@ -110,7 +117,7 @@ impl Hosts {
     pub fn any(&self) -> Result<Shard, Error> {
         let (view, service) = (self.0.view.load(), &self.0.service);
         match view.pools.len() {
-            0 | 1 => self.draw(&view.pools, 0),
+            0 | 1 => self.draw(&view, 0),
             count => Err(Error::Invalid(format!("{service} has {count} shards; call it by key"))),
         }
     }
@@ -133,8 +140,9 @@ impl Hosts {
     pub fn wait_until_whole(&self, limit: Duration) -> Result<(), Error> {
         let started = Instant::now();
         loop {
-            let shards = &self.0.view.load_full().pools;
-            let whole = (0..shards.len().max(1)).try_for_each(|it| self.draw(shards, it).map(drop));
+            let view = self.0.view.load_full();
+            let whole =
+                (0..view.pools.len().max(1)).try_for_each(|it| self.draw(&view, it).map(drop));
             if whole.is_ok() || started.elapsed() >= limit {
                 return whole;
             }
@@ -142,10 +150,10 @@ impl Hosts {
         }
     }
 
-    fn draw(&self, shards: &[Option<(Pool, Part)>], number: usize) -> Result<Shard, Error> {
-        let pool = shards.get(number).and_then(Option::as_ref);
-        let (pool, part) = pool.ok_or_else(|| self.explain_gap(number, shards.len()))?;
-        Ok(pool.draw().asking_for(*part))
+    fn draw(&self, view: &View, number: usize) -> Result<Shard, Error> {
+        let pool = view.pools.get(number).and_then(Option::as_ref);
+        let (pool, part) = pool.ok_or_else(|| self.explain_gap(number, view.pools.len()))?;
+        Ok(pool.draw().asking_for(*part).retired_by(Arc::clone(&view.retirements[number])))
     }
 
     fn explain_gap(&self, number: usize, count: usize) -> Error {
@@ -236,7 +244,13 @@ impl Feed {
                     part.after_changes(rank),
                 ))
             });
-            hosts.view.store(Arc::new(View { pools: pools.collect(), outlook }));
+            let mut retirements = hosts.view.load().retirements.clone();
+            if ![0, retirements.len()].contains(&next.0.len()) {
+                // First, so that no old write succeeds after a call has gone to a new host.
+                retirements.iter().for_each(|it| it.store(true, Ordering::Release));
+                retirements = next.0.iter().map(|_| Arc::default()).collect();
+            }
+            hosts.view.store(Arc::new(View { pools: pools.collect(), retirements, outlook }));
             drop(is_near);
             tracing::debug!("using {:?}", Hosts(hosts));
             (self.table, self.rank) = (next, rank);

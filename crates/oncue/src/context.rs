@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use oncue_host::{Access, Cancellation, Principal, Request};
-use oncue_proto::{Answer, Status};
+use oncue_proto::{Answer, MethodId, Status};
 
-use crate::part::Addressee;
-use crate::{Buffer, Client, Time, Trace, Unanswered, trailer};
+use crate::part::{Addressee, MOVED};
+use crate::rights::StreamRights;
+use crate::{Buffer, Client, Part, Time, Trace, Unanswered, envelope, trailer};
 
 /// Why a handler gives no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +52,9 @@ pub struct Context {
     trace: Option<Arc<Trace>>,
     cancellation: Cancellation,
     caller: Option<&'static Principal>,
+    /// Only a stream has these, in place of `caller`'s.
+    stream_rights: Option<Arc<StreamRights>>,
+    part: Option<Part>,
     place_in_batch: usize,
 }
 
@@ -85,6 +89,8 @@ impl Context {
 
     /// Fails unless the policy's table of this `name` gives the caller that access. It is for a
     /// linked service that [guards several things](crate::Service::checking_its_own_access).
+    ///
+    /// A stream has its caller's present rights, and ends if that loses one which was granted here.
     #[inline]
     pub fn check_access(&self, name: &str, needed: Access) -> Result<(), Failure> {
         if self.has_access(name, needed) {
@@ -98,7 +104,10 @@ impl Context {
     /// Whether [`Self::check_access`] would pass.
     #[inline]
     pub fn has_access(&self, name: &str, needed: Access) -> bool {
-        self.caller.is_none_or(|caller| caller.access_to(name) >= Some(needed))
+        match &self.stream_rights {
+            Some(rights) => rights.grants(name, needed),
+            None => self.caller.is_none_or(|caller| caller.access_to(name) >= Some(needed)),
+        }
     }
 
     /// Whether the caller has gone: it has given the call up, or the deadline has passed. It is for
@@ -141,7 +150,16 @@ impl Context {
 
     /// The context of the stream that this call opens.
     pub(crate) fn for_stream(&self, deadline: Time, cancellation: Cancellation) -> Self {
-        Self { deadline, cancellation, ..self.clone() }
+        let stream_rights = self.caller.map(|it| Arc::new(StreamRights::new(it)));
+        Self { deadline, cancellation, stream_rights, ..self.clone() }
+    }
+
+    pub(crate) fn stream_rights(&self) -> Option<Arc<StreamRights>> {
+        self.stream_rights.clone()
+    }
+
+    pub(crate) fn part(&self) -> Option<Part> {
+        self.part
     }
 
     pub(crate) fn principal(&self) -> Option<&'static Principal> {
@@ -168,17 +186,20 @@ pub(crate) struct Entrance {
     pub(crate) client: Client,
     pub(crate) addressee: Arc<Addressee>,
     pub(crate) needed: Option<Access>,
+    pub(crate) is_write: bool,
+    /// Its method, unless that takes gRPC's requests.
+    pub(crate) native: Option<MethodId>,
 }
 
 impl Entrance {
-    /// Takes a request's trailer off, and gives its trace, or the answer if it may not run.
+    /// Takes a request's trailer off, and gives its contents, or the answer if it may not run.
     #[inline]
     #[expect(clippy::result_large_err, reason = "an answer is passed on as it is")]
     pub(crate) fn admit(
         &self,
         caller: Option<&'static Principal>,
         (payload, is_traced): (&mut Buffer, bool),
-    ) -> Result<Option<Trace>, Answer> {
+    ) -> Result<(Option<Trace>, Option<Part>), Answer> {
         if let Some(why) = caller.and_then(|it| it.denial(self.name, self.needed?)) {
             return Err(Answer::Response(Status::Denied, why.into_bytes().into()));
         }
@@ -190,11 +211,30 @@ impl Entrance {
         if part.is_some_and(|part| !self.addressee.serves(part)) {
             return Err(Answer::Declined);
         }
-        Ok(trace)
+        match self.native.and_then(|method| envelope::refusal(payload, method)) {
+            Some(answer) => Err(answer),
+            None => Ok((trace, part)),
+        }
+    }
+
+    /// Lets the answer of a call for `part` go, unless it would acknowledge a write that the part's
+    /// new hosts may never see.
+    #[inline]
+    pub(crate) fn release(&self, part: Option<Part>, answer: Answer) -> Answer {
+        let is_response = matches!(answer, Answer::Response(Status::Ok, _) | Answer::Failed(..));
+        if self.is_write && is_response && part.is_some_and(|it| !self.addressee.serves(it)) {
+            return Answer::Response(Status::Failed, MOVED.as_bytes().into());
+        }
+        answer
     }
 
     #[inline]
-    pub(crate) fn context(&self, request: &Request, trace: Option<Trace>) -> Context {
+    pub(crate) fn context(
+        &self,
+        request: &Request,
+        trace: Option<Trace>,
+        part: Option<Part>,
+    ) -> Context {
         let &Request { arrived_at, deadline, priority, cancellation, caller, .. } = request;
         Context {
             client: CORE_CLIENT
@@ -205,6 +245,8 @@ impl Entrance {
             trace: trace.map(Arc::new),
             cancellation,
             caller,
+            stream_rights: None,
+            part,
             place_in_batch: 0,
         }
     }

@@ -17,6 +17,10 @@ use crate::{Buffer, Time};
 /// A host may well be called between its start and its announcement.
 const WARN_AFTER: Duration = Duration::from_secs(10);
 
+/// The error of a write that has outlasted its shard.
+pub(crate) const MOVED: &str = "the write has run at a host that no longer has its shard, since \
+    the service's shards changed meanwhile; read the key to see whether its new host has the write";
+
 /// An address is enough to tell apart the hosts that a process runs, or is attached to.
 static ENTRIES: LazyLock<ArcSwap<Vec<Entry>>> = LazyLock::new(ArcSwap::default);
 

@@ -356,3 +356,48 @@ fn a_call_that_only_its_service_can_deny_takes_no_place_in_its_line() {
     serving.join().unwrap().unwrap();
     assert_eq!([own, added, attached], [0; 3]);
 }
+
+#[test]
+fn an_open_stream_loses_a_revoked_right_and_a_write_that_has_run_is_not_denied() {
+    const ADD: StreamMethod<String, ()> = StreamMethod::write("notes", "add");
+    const MAY_ADD: Method<String, bool> = Method::read("notes", "may-add");
+    let authority = Authority::new();
+    let issue = |books: &[&str]| {
+        let rights =
+            String::from_iter(books.iter().map(|it| format!("back.{it}.write = ['web']\n")));
+        authority.issue(&format!("back.notes = {{}}\n{rights}")).unwrap();
+    };
+    issue(&["diary", "menu", "atlas"]);
+    // An empty name writes to the last book again, with no new check.
+    let notes = Service::new("notes")
+        .checking_its_own_access()
+        .handle(MAY_ADD, |context, book| Ok(context.has_access(&book, Access::Write)))
+        .handle_stream(ADD, async |context, mut books, mut replies| {
+            while let Some(book) = books.recv().await? {
+                if !book.is_empty() {
+                    context.check_access(&book, Access::Write)?;
+                }
+                replies.send(()).await?;
+            }
+            Ok(())
+        });
+    let back = Host::bind(authority.config("back")).unwrap().service(notes).start().unwrap();
+    let web = authority.start("web");
+    let client = web.client().with_timeout(PATIENCE);
+    let shard = client.shard(&[back.address()]).unwrap();
+    let add = |(sender, receiver): &mut (oncue::Sender<String>, oncue::Receiver<()>),
+               book: &str| {
+        block_on(sender.send(book.into())).and_then(|()| block_on(receiver.recv()))
+    };
+    let [mut diary, mut menu] = [(); 2].map(|()| client.open(&shard, ADD));
+    assert_eq!([add(&mut diary, "diary"), add(&mut menu, "menu")], [Ok(Some(())), Ok(Some(()))]);
+
+    issue(&["menu"]);
+    wait_until("a call has lost the right", || {
+        block_on(client.call(&shard, MAY_ADD, "diary".into())).into_result() == Ok(false)
+    });
+    assert_eq!(add(&mut diary, ""), Err(StreamError::Lost(oncue::Loss::Revoked)));
+    assert_eq!(add(&mut menu, "menu"), Ok(Some(())));
+    let Err(StreamError::Error(error)) = add(&mut menu, "atlas") else { panic!("no error") };
+    assert!(error.kind == ErrorKind::Service && error.message.contains("lacks `write`"), "{error}");
+}

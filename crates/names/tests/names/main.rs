@@ -6,6 +6,7 @@
 mod dns;
 mod etcd;
 mod file;
+mod outlasting;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

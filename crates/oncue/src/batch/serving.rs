@@ -21,7 +21,7 @@ use super::pace::{Pace, RESPONSE_BYTES_MAX, TURN};
 use super::tally::Tally;
 use crate::context::{Context, Entrance};
 use crate::spans::SliceSpans;
-use crate::{Buffer, MESSAGE_BYTES_MAX, Time};
+use crate::{Buffer, MESSAGE_BYTES_MAX, Part, Time, envelope};
 
 /// One part in this many of a batch's time is left for its response, as a loaded server leaves for
 /// a single call's. A stall that outlasts it leaves every write of the batch in doubt.
@@ -42,7 +42,6 @@ pub(crate) struct Batches {
     handler: SliceHandler,
     /// The most calls in a slice.
     size: usize,
-    is_write: bool,
     pace: Pace,
     tally: Arc<Tally>,
 }
@@ -50,15 +49,19 @@ pub(crate) struct Batches {
 impl Batches {
     /// So many `cores` can share a batch.
     pub(crate) fn new(
-        (entrance, is_write): (Entrance, bool),
+        entrance: Entrance,
         (handler, size): (SliceHandler, usize),
         cores: usize,
         tally: Arc<Tally>,
     ) -> Arc<Self> {
-        Arc::new(Self { entrance, handler, size, is_write, pace: Pace::new(cores), tally })
+        Arc::new(Self { entrance, handler, size, pace: Pace::new(cores), tally })
     }
 
     pub(crate) fn start(self: &Arc<Self>, request: Request) -> Started {
+        let own = self.entrance.native.map(|method| method.with_suffix(super::SUFFIX));
+        if let Some(answer) = own.and_then(|it| envelope::refusal(&request.payload, it)) {
+            return Started::Done(answer);
+        }
         let Some(entries) = format::decode_batch(&request.payload) else {
             let text = b"the batch is malformed; call the method itself, and not its batches";
             return Started::Done(Answer::Response(Status::Undecodable, text[..].into()));
@@ -90,6 +93,8 @@ struct Batch {
 #[derive(Default)]
 struct Admitted {
     numbers: Vec<usize>,
+    /// Only for a write.
+    parts: Vec<Option<Part>>,
     requests: Vec<Buffer>,
     spans: SliceSpans,
 }
@@ -142,28 +147,32 @@ impl Batch {
             let Entry { bytes, is_traced } = &self.entries[number];
             let mut payload = Buffer::from(&self.request.payload[bytes.clone()]);
             match entrance.admit(self.request.caller, (&mut payload, *is_traced)) {
-                Ok(trace) => {
+                Ok((trace, part)) => {
                     let trace = admitted.spans.add(entrance, admitted.numbers.len(), trace);
                     first.get_or_insert((number, trace));
                     admitted.numbers.push(number);
+                    admitted.parts.extend(entrance.is_write.then_some(part));
                     admitted.requests.push(payload);
                 }
                 Err(answer) => replies.push((number, reply_of(answer))),
             }
         }
         let (number, trace) = first?;
-        Some((entrance.context(&self.request, trace).in_batch_at(number), admitted))
+        Some((entrance.context(&self.request, trace, None).in_batch_at(number), admitted))
     }
 
     /// Takes a handler's `answers`, or its panic.
     fn note(
         &self,
-        Admitted { numbers, spans, .. }: Admitted,
+        Admitted { numbers, parts, spans, .. }: Admitted,
         answers: std::thread::Result<Vec<Answer>>,
         replies: &mut Vec<(usize, Reply)>,
     ) {
-        let answers = answers
+        let mut answers = answers
             .unwrap_or_else(|panic| Vec::from_iter(numbers.iter().map(|_| panicked(&*panic))));
+        for (answer, part) in answers.iter_mut().zip(parts) {
+            *answer = self.method.entrance.release(part, std::mem::replace(answer, Answer::Busy));
+        }
         spans.end(&answers);
         let before = replies.len();
         replies.extend(numbers.into_iter().zip(answers.into_iter().map(reply_of)));
@@ -179,10 +188,10 @@ impl Batch {
         let mut replies = vec![Reply::Late; all.len()];
         all.drain(..).for_each(|(number, reply)| replies[number] = reply);
         drop(all);
-        let Batches { size, is_write, pace, tally, handler, .. } = &*self.method;
+        let Batches { entrance, size, pace, tally, handler, .. } = &*self.method;
         let ran = replies.iter().filter(|it| matches!(it, Reply::Response(..))).count();
         pace.learn_bytes(ran.max(1), self.response_bytes.load(Relaxed));
-        make_fit(&mut replies, *is_write);
+        make_fit(&mut replies, entrance.is_write);
         tally.count(&replies, crate::now() - self.request.arrived_at);
         let wanted = match handler {
             SliceHandler::Plain(_) => pace.calls_wanted(*size),

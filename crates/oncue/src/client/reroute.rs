@@ -1,15 +1,18 @@
-//! Sending a declined call on, when its key has moved to another shard.
+//! Sending a declined call on, when its key has moved to another shard, and failing a write that
+//! the old shard answers after that.
 //!
 //! Only a call to a [shard that may move](Shard::rerouted_by) pays for this, with a copy of its
 //! request. A declined call has not run, so a write can be sent on as safely as a read.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::{Client, Resolver, Reviewer, Shard, Step};
-use crate::{Buffer, Method, Outcome, RawMethod, Refusal, Sink, Time};
+use crate::part::MOVED;
+use crate::{Buffer, CallError, ErrorKind, Method, Outcome, RawMethod, Refusal, Sink, Time};
 
 /// A waiting call asks again after an eighth of the time that it has waited, within these.
 const ASK_GAP_MIN: Duration = Duration::from_micros(500);
@@ -30,8 +33,15 @@ pub enum Reroute {
 
 pub(super) type Router = Arc<dyn Fn(Duration) -> Reroute + Send + Sync>;
 
-/// All that is needed to make a call again.
+/// What a call keeps in case its shard changes.
 pub(super) struct Spare {
+    again: Option<Arc<Again>>,
+    /// Its shard's, if it is a write.
+    is_retired: Option<Arc<AtomicBool>>,
+}
+
+/// All that is needed to make a call again.
+struct Again {
     client: Client,
     router: Router,
     method: RawMethod,
@@ -39,7 +49,7 @@ pub(super) struct Spare {
 }
 
 impl Spare {
-    /// `None` if the call cannot be rerouted.
+    /// `None` if no change of its shard would matter.
     #[inline]
     pub(super) fn of<Request, Response>(
         client: &Client,
@@ -47,19 +57,31 @@ impl Spare {
         request: &Buffer,
         (deadline, priority): (Time, Option<u8>),
     ) -> Option<Arc<Self>> {
-        let router = Arc::clone(shard.2.as_ref().filter(|_| client.may_retry)?);
-        let client = Client { deadline, priority, ..client.clone() };
-        Some(Arc::new(Self {
-            client,
-            router,
-            method: method.as_raw(),
-            request: request.clone().into(),
-        }))
+        let again = shard.2.as_ref().filter(|_| client.may_retry).map(|router| {
+            Arc::new(Again {
+                client: Client { deadline, priority, ..client.clone() },
+                router: Arc::clone(router),
+                method: method.as_raw(),
+                request: request.clone().into(),
+            })
+        });
+        let is_retired = shard.3.as_ref().filter(|_| method.is_write).cloned();
+        (again.is_some() || is_retired.is_some()).then(|| Arc::new(Self { again, is_retired }))
     }
 
     /// For a request that is made only after its call is.
     pub(super) fn keep(&self, request: &Buffer) {
-        *self.request.lock() = request.clone();
+        self.again.iter().for_each(|again| *again.request.lock() = request.clone());
+    }
+
+    /// Fails a write that a retired shard has answered. Says how to send a declined call on.
+    fn judge(&self, outcome: &mut Outcome<Buffer>) -> Option<Arc<Again>> {
+        if self.is_retired.as_ref().is_some_and(|it| it.load(Ordering::Acquire))
+            && let Outcome::Response(result @ Ok(_)) = outcome
+        {
+            *result = Err(CallError { kind: ErrorKind::Service, message: MOVED.into() });
+        }
+        self.again.as_ref().filter(|_| *outcome == DECLINED).cloned()
     }
 
     /// The sink for the first try of a call that ends in `sink`.
@@ -79,11 +101,10 @@ struct FirstTry {
 }
 
 impl Sink for FirstTry {
-    fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        if outcome == DECLINED {
-            Waiting::start(Arc::clone(&self.spare), Arc::clone(&self.sink), token);
-        } else {
-            self.sink.finish(token, outcome);
+    fn finish(&self, token: u64, mut outcome: Outcome<Buffer>) {
+        match self.spare.judge(&mut outcome) {
+            Some(again) => Waiting::start(again, Arc::clone(&self.sink), token),
+            None => self.sink.finish(token, outcome),
         }
     }
 }
@@ -92,9 +113,9 @@ struct InPage(Arc<Spare>);
 
 impl Reviewer for InPage {
     fn review(&self, outcome: &mut Outcome<Buffer>) -> Option<Step> {
-        let spare = (*outcome == DECLINED).then(|| Arc::clone(&self.0))?;
+        let again = self.0.judge(outcome)?;
         Some(Box::new(|resolver| {
-            Waiting::start(spare, Arc::new(Resolving(Some(resolver).into())), 0)
+            Waiting::start(again, Arc::new(Resolving(Some(resolver).into())), 0)
         }))
     }
 }
@@ -111,20 +132,20 @@ impl Sink for Resolving {
 /// A declined call. It is the sink of its timer, whose token is the time that it was set for.
 #[derive(Clone)]
 struct Waiting {
-    spare: Arc<Spare>,
+    again: Arc<Again>,
     sink: Arc<dyn Sink>,
     token: u64,
     since: Time,
 }
 
 impl Waiting {
-    fn start(spare: Arc<Spare>, sink: Arc<dyn Sink>, token: u64) {
+    fn start(again: Arc<Again>, sink: Arc<dyn Sink>, token: u64) {
         let since = crate::now();
-        Self { spare, sink, token, since }.ask(since);
+        Self { again, sink, token, since }.ask(since);
     }
 
     fn ask(&self, now: Time) {
-        let (Spare { client, router, method, request }, waited) = (&*self.spare, now - self.since);
+        let (Again { client, router, method, request }, waited) = (&*self.again, now - self.since);
         let at = now + (waited / 8).clamp(ASK_GAP_MIN, ASK_GAP_MAX);
         match router(waited) {
             Reroute::To(shard) if now < client.deadline => {

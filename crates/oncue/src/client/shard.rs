@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,11 +20,17 @@ use crate::{Error, Part};
 ///
 /// It belongs to the client that made it, and to that client's clones.
 #[derive(Clone)]
-pub struct Shard(pub(super) Arc<Replicas>, pub(super) Option<Part>, pub(super) Option<Router>);
+pub struct Shard(
+    pub(super) Arc<Replicas>,
+    pub(super) Option<Part>,
+    pub(super) Option<Router>,
+    /// See [`Shard::retired_by`].
+    pub(super) Option<Arc<AtomicBool>>,
+);
 
 impl Shard {
     pub(super) fn of(replicas: Replicas) -> Self {
-        Self(Arc::new(replicas), None, None)
+        Self(Arc::new(replicas), None, None, None)
     }
 
     /// Its hosts.
@@ -35,21 +42,21 @@ impl Shard {
     /// still moves to the others if it is silent. An index out of range prefers none.
     #[must_use]
     pub fn preferring(&self, index: usize) -> Self {
-        Self(Arc::new(self.0.preferring(index)), self.1, self.2.clone())
+        Self(Arc::new(self.0.preferring(index)), self.1, self.2.clone(), self.3.clone())
     }
 
     /// The same hosts, of which the first `count` are near, such as those in the caller's zone or
     /// cell. Calls start there, unless those are silent or more loaded than the others.
     #[must_use]
     pub fn with_near(&self, count: usize) -> Self {
-        Self(Arc::new(self.0.with_near(count)), self.1, self.2.clone())
+        Self(Arc::new(self.0.with_near(count)), self.1, self.2.clone(), self.3.clone())
     }
 
     /// The same hosts, but calls say that they are for `part`. A host that does not serve it runs
     /// nothing, and the call goes on to another.
     #[must_use]
     pub fn asking_for(self, part: Part) -> Self {
-        Self(self.0, Some(part), self.2)
+        Self(self.0, Some(part), self.2, self.3)
     }
 
     /// The same hosts, but if they decline a call, `router` says what becomes of it. `oncue-names`
@@ -59,7 +66,19 @@ impl Shard {
     /// block or panic. A call that is dropped while it waits may still be sent on.
     #[must_use]
     pub fn rerouted_by(self, router: impl Fn(Duration) -> Reroute + Send + Sync + 'static) -> Self {
-        Self(self.0, self.1, Some(Arc::new(router)))
+        Self(self.0, self.1, Some(Arc::new(router)), self.3)
+    }
+
+    /// The same hosts, but once `flag` is set, no write's response from them counts as a success.
+    /// `oncue-names` sets it when the service's shard count changes, which they may never hear of.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn retired_by(self, flag: Arc<AtomicBool>) -> Self {
+        Self(self.0, self.1, self.2, Some(flag))
+    }
+
+    pub(super) fn is_retired(&self) -> bool {
+        self.3.as_ref().is_some_and(|it| it.load(Ordering::Acquire))
     }
 
     /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only

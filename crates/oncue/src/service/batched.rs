@@ -43,8 +43,8 @@ impl Batched {
     }
 
     pub(super) fn bind(self, entrance: Entrance, cores: usize) -> Handler {
-        let Self { method, size, handler, tally, .. } = self;
-        let batches = Batches::new((entrance, method.is_write), (handler, size), cores, tally);
+        let Self { size, handler, tally, .. } = self;
+        let batches = Batches::new(entrance, (handler, size), cores, tally);
         Box::new(move |request| batches.start(request))
     }
 }

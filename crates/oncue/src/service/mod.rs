@@ -4,13 +4,13 @@ mod batched;
 mod served;
 mod streams;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use oncue_host::{Access, Handler, Hosted, Need, Prefetch, Request as RawRequest, Started};
-use oncue_proto::{Answer, Status};
+use oncue_proto::{Answer, MethodId, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
 use self::batched::Batched;
@@ -20,7 +20,7 @@ pub use self::streams::{Offer, Streaming};
 use crate::context::Entrance;
 use crate::method::Codec;
 use crate::part::Addressee;
-use crate::{Client, Context, Error, ErrorCode, Failure, Method, RawMethod, Slots};
+use crate::{Client, Context, Error, ErrorCode, Failure, Method, Part, RawMethod, Slots};
 
 const ANY_WRITE: MethodSpec = MethodSpec { name: "*", is_write: true };
 
@@ -34,6 +34,8 @@ pub struct Service {
     /// The methods that also take batches.
     batched: Vec<Batched>,
     fallback: Option<Unbound>,
+    /// The names of the methods whose handlers take gRPC's requests.
+    enveloped: HashSet<&'static str>,
     slots: Option<Slots>,
     prefetch: Option<(&'static str, Prefetch)>,
     streams: Offered,
@@ -55,6 +57,7 @@ impl Service {
             handlers: Vec::new(),
             batched: Vec::new(),
             fallback: None,
+            enveloped: HashSet::from([ANY_WRITE.name]),
             slots: None,
             prefetch: None,
             streams: Offered::default(),
@@ -168,14 +171,17 @@ impl Service {
 
     /// The same, for a protocol such as gRPC, whose responses can report errors. One that comes
     /// with a code reaches its caller like any other, but the host counts it as failed.
+    ///
+    /// Only such a handler is given the requests of gRPC's clients.
     pub fn handle_with_code<Request: 'static, Response: 'static, Answering>(
-        self,
+        mut self,
         method: Method<Request, Response>,
         handler: impl Fn(Context, Request) -> Answering + Send + Sync + 'static,
     ) -> Self
     where
         Answering: Future<Output = Result<(Response, Option<ErrorCode>), Failure>> + Send + 'static,
     {
+        self.enveloped.insert(method.name);
         self.add(method, move |context, request| {
             let (answering, codec) = (handler(context, request), method.response);
             Started::Later(Box::pin(async move {
@@ -259,9 +265,9 @@ impl Service {
         host: Arc<ArcSwap<Vec<SocketAddr>>>,
         services: &[&str],
     ) -> Result<Hosted, Error> {
-        self = self.with_stream_methods();
-        self.check_names()?;
         let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
+        self = self.with_stream_methods(&addressee);
+        self.check_names()?;
         let batched = std::mem::take(&mut self.batched);
         let (handlers, fallback) = (std::mem::take(&mut self.handlers), self.fallback.take());
         let need_of = |method: &MethodSpec| self.need_of(method.name, method.is_write);
@@ -270,14 +276,18 @@ impl Service {
             client: client.clone(),
             addressee: Arc::clone(&addressee),
             needed: need_of(method),
+            is_write: method.is_write,
+            native: (!self.enveloped.contains(method.name))
+                .then(|| MethodId::new(self.spec.name, method.name)),
         };
         let bind = |(handler, method): (Unbound, &MethodSpec)| -> Handler {
-            let entrance = entrance(method);
+            let entrance = Arc::new(entrance(method));
             Box::new(move |mut request: RawRequest| {
                 let mut payload = std::mem::take(&mut request.payload);
                 match entrance.admit(request.caller, (&mut payload, request.is_traced)) {
-                    Ok(trace) => crate::spans::handle(&entrance, trace, |trace| {
-                        handler(entrance.context(&request, trace), payload)
+                    Ok((trace, part)) => crate::spans::handle(&entrance, trace, |trace| {
+                        let started = handler(entrance.context(&request, trace, part), payload);
+                        release(&entrance, part, started)
                     }),
                     Err(answer) => Started::Done(answer),
                 }
@@ -300,6 +310,19 @@ impl Service {
         }
         let Self { slots, prefetch, .. } = self;
         Ok(Hosted { spec, handlers, needs, guest: None, fallback, slots, prefetch })
+    }
+}
+
+/// Has a call's answer pass [`Entrance::release`] once it is ready.
+#[inline]
+fn release(entrance: &Arc<Entrance>, part: Option<Part>, started: Started) -> Started {
+    match started {
+        Started::Done(answer) => Started::Done(entrance.release(part, answer)),
+        Started::Later(answering) if entrance.is_write && part.is_some() => {
+            let entrance = Arc::clone(entrance);
+            Started::Later(Box::pin(async move { entrance.release(part, answering.await) }))
+        }
+        other => other,
     }
 }
 

@@ -7,15 +7,19 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use futures_lite::FutureExt;
-use oncue_host::{Cancellation, StreamStats};
+use oncue_host::{Cancellation, Principal, StreamStats};
 use oncue_proto::Answer;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::streams::Streaming;
 use crate::client::Alarm;
+use crate::part::Addressee;
+use crate::rights::StreamRights;
 use crate::stream::{BUDGET, Callee, End, Flow, Parcel, Pipe, Question, Token};
-use crate::{Access, Buffer, Context, ErrorKind, Failure, Loss, Outcome, Sink, StreamError, Time};
+use crate::{
+    Access, Buffer, Context, ErrorKind, Failure, Loss, Outcome, Part, Sink, StreamError, Time,
+};
 
 /// How many streams beyond its limit a service keeps for callers that have been sent their ends.
 const ENDING_MAX: usize = 1024;
@@ -52,6 +56,9 @@ pub(super) struct Served {
     /// The workload that opened it, and what that must go on having.
     opener: Option<&'static str>,
     need: Option<Access>,
+    rights: Option<Arc<StreamRights>>,
+    /// The part that it writes to, which its host must go on serving.
+    written: Option<(Arc<Addressee>, Part)>,
     cancellation: Cancellation,
 }
 
@@ -68,7 +75,7 @@ impl Served {
         table: &Arc<Mutex<Table>>,
         (peer, streams_max): (u64, usize),
         (context, cancellation): (&Context, Cancellation),
-        need: Option<Access>,
+        (need, written): (Option<Access>, Option<(Arc<Addressee>, Part)>),
     ) -> Result<Option<Arc<Self>>, Failure> {
         let mut places = table.lock();
         let own = places.by_peer.get(&peer).copied().unwrap_or(0);
@@ -94,6 +101,8 @@ impl Served {
             place: Mutex::new(Some(peer)),
             opener: context.caller(),
             need,
+            rights: context.stream_rights(),
+            written,
             cancellation,
         })))
     }
@@ -110,11 +119,16 @@ impl Served {
         call: &Context,
         parcel: Parcel,
     ) -> Result<Parcel, Failure> {
-        let is_allowed = call.principal().is_none_or(|it| it.access >= self.need);
-        if call.caller() != self.opener || !is_allowed {
+        let is_allowed = |(caller, rights): (&'static Principal, &Arc<StreamRights>)| {
+            rights.renew(caller) && caller.access >= self.need
+        };
+        if call.caller() != self.opener
+            || !call.principal().zip(self.rights.as_ref()).is_none_or(is_allowed)
+        {
             return Err(Failure::Denied("the policy no longer allows this stream".into()));
         }
         let (question, unstarted) = self.step(|state| {
+            self.stop_if_moved(state);
             let question = state.callee.take(crate::now(), parcel);
             (question, state.unstarted.take_if(|_| state.callee.flow.stopped().is_none()))
         });
@@ -124,6 +138,7 @@ impl Served {
         }
         let answer = poll_fn(|context| {
             self.step(|state| {
+                self.stop_if_moved(state);
                 let answer = state.callee.answer(crate::now(), question);
                 if answer.is_none() {
                     state.waiting.push((question, context.waker().clone()));
@@ -137,6 +152,13 @@ impl Served {
             self.free_place();
         }
         Ok(answer)
+    }
+
+    /// The handler sends under the same lock, so all that passes this was sent while it was served.
+    fn stop_if_moved(&self, state: &mut State) {
+        if self.written.as_ref().is_some_and(|(addressee, part)| !addressee.serves(*part)) {
+            state.callee.flow.stop(StreamError::Lost(Loss::Moved));
+        }
     }
 
     fn free_place(&self) {
@@ -204,11 +226,16 @@ struct Running(Arc<Served>);
 
 impl Running {
     async fn run(self, handler: Streaming, is_write: bool) {
+        let has_sent = || self.0.state.lock().callee.flow.has_written();
+        let was_granted = || self.0.rights.as_ref().is_some_and(|it| it.has_granted_writing());
         let answer = async {
             match AssertUnwindSafe(handler).catch_unwind().await {
-                // `Busy` would tell its caller that it has not run.
-                Ok(Err(Failure::Busy)) if self.0.state.lock().callee.flow.has_written() => {
+                // These two would tell its caller that it has not run.
+                Ok(Err(Failure::Busy)) if has_sent() => {
                     End::of(Err(Failure::Error("the handler declined after it had sent".into())))
+                }
+                Ok(Err(Failure::Denied(why))) if is_write && (has_sent() || was_granted()) => {
+                    End::of(Err(Failure::Error(format!("the stream has run in part, but {why}"))))
                 }
                 Ok(outcome) => End::of(outcome),
                 Err(panic) => match oncue_host::panicked(&*panic) {

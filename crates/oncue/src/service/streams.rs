@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 
 use super::Service;
 use super::served::{Served, Table};
+use crate::part::Addressee;
 use crate::stream::{Open, Opened, Parcel};
 use crate::{
     Access, Buffer, ByteReceiver, ByteSender, Context, Failure, Loss, Method, RawMethod, Receiver,
-    Sender, StreamError, StreamMethod, Time,
+    Sender, StreamError, StreamMethod, Time, envelope,
 };
 
 /// Each keeps a waiting handler, of which a service may have four times as many.
@@ -95,7 +96,11 @@ impl Service {
         Answering: Future<Output = Result<(), Failure>> + Send + 'static,
     {
         let handler = Arc::new(handler);
-        let accept = move |Offer { context, receiver, sender, .. }| {
+        let accept = move |Offer { context, head, receiver, sender, .. }| {
+            // Only gRPC opens a stream with a head.
+            if !head.is_empty() {
+                return Err(Failure::NotHere(envelope::REFUSAL.into()));
+            }
             let handler = Arc::clone(&handler);
             Ok(Box::pin(async move {
                 let receiver = Receiver::new(receiver, method.request);
@@ -150,7 +155,7 @@ impl Service {
     }
 
     /// Adds the methods that carry its streams, if it has any.
-    pub(super) fn with_stream_methods(mut self) -> Self {
+    pub(super) fn with_stream_methods(mut self, addressee: &Arc<Addressee>) -> Self {
         let Offered { entries, streams_max, table } = std::mem::take(&mut self.streams);
         if entries.is_empty() {
             return self;
@@ -161,7 +166,8 @@ impl Service {
         };
         let entries = entries.into_iter().map(with_need).collect();
         let (service, streams_max) = (self.spec.name, streams_max.unwrap_or(STREAMS_MAX));
-        let door = Door { service, entries, streams_max, table: Arc::clone(&table) };
+        let addressee = Arc::clone(addressee);
+        let door = Door { service, addressee, entries, streams_max, table: Arc::clone(&table) };
         let [open, push, pull] = STREAM_METHODS;
         let exchange = move |context, request| exchange(Arc::clone(&table), context, request);
         self.handle(Method::read(service, open), move |context, open| door.open(context, open))
@@ -173,6 +179,7 @@ impl Service {
 /// Decides which streams get a place.
 struct Door {
     service: &'static str,
+    addressee: Arc<Addressee>,
     entries: HashMap<Option<String>, (Entry, Option<Access>)>,
     streams_max: usize,
     table: Arc<Mutex<Table>>,
@@ -201,9 +208,9 @@ impl Door {
         let deadline = time_left.map_or(Time::NEVER, |it| crate::now() + it);
         let cancellation = Cancellation::series();
         let context = call.for_stream(deadline, cancellation);
-        let Some(served) =
-            Served::new(&self.table, (peer, self.streams_max), (&context, cancellation), *need)?
-        else {
+        let written = call.part().filter(|_| *is_write).map(|it| (Arc::clone(&self.addressee), it));
+        let (place, terms) = ((peer, self.streams_max), (*need, written));
+        let Some(served) = Served::new(&self.table, place, (&context, cancellation), terms)? else {
             return Ok(Opened { token: None });
         };
         let receiver = ByteReceiver::new(Arc::clone(&served) as _);

@@ -45,6 +45,12 @@ pub enum Loss {
     /// The other side broke the protocol.
     #[error("the stream's other side sent something that makes no sense; see its log")]
     Garbled,
+    /// It writes, and its service's shards have changed since it was opened.
+    #[error("the stream's host no longer has its shard; open it again")]
+    Moved,
+    /// It writes, and its caller has lost a right that it needs.
+    #[error("the policy no longer allows this stream; give its workload the right back")]
+    Revoked,
 }
 
 /// Lets a handler use `?` on its own stream, and on those that it opens.

@@ -175,13 +175,14 @@ struct Label {
 }
 
 /// The first stands for any other.
-const RESETS: [StreamError; 6] = [
+const RESETS: [StreamError; 7] = [
     StreamError::Lost(Loss::Forgotten),
     StreamError::Lost(Loss::Stopping),
     StreamError::Lost(Loss::Garbled),
     StreamError::Timeout,
     StreamError::Cancelled,
     StreamError::Ended,
+    StreamError::Lost(Loss::Moved),
 ];
 
 impl Parcel {

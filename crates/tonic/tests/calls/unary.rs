@@ -246,3 +246,24 @@ async fn a_request_that_is_not_grpc_fails_in_a_way_that_its_caller_knows() {
         }
     }
 }
+
+#[tokio::test]
+async fn no_native_handler_runs_on_a_grpc_request() {
+    use oncue::{Method, Service, StreamMethod};
+    let native = Service::new("notes.Notes")
+        .handle(Method::raw_read("notes.Notes", "Get"), |_, _| panic!("it ran"))
+        .handle(Method::raw_write("notes.Notes", "Put").batched(), |_, _| panic!("it ran"))
+        .handle_stream(StreamMethod::raw_write("notes.Notes", "Follow"), async |_, _, _| {
+            panic!("it ran")
+        });
+    let (server, caller) = (start(native), caller());
+    let mut notes = connect(&caller, &server);
+    for status in [
+        notes.get(note("text")).await.unwrap_err(),
+        notes.put(note(vec![0; 1000])).await.unwrap_err(),
+        notes.follow(note("text")).await.unwrap_err(),
+    ] {
+        assert_eq!(status.code(), Code::Unimplemented, "{status}");
+        assert!(status.message().contains("gRPC cannot call"), "{status}");
+    }
+}

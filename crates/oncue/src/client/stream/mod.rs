@@ -79,6 +79,7 @@ impl Client {
             client: Self { trace: None, ..client.clone() },
             push,
             pull,
+            is_read,
         });
         calling.step(|it, now| it.caller.on_time(now));
         let request = Open { method: method.into(), head, is_read, ..Open::default() };
@@ -93,6 +94,7 @@ struct Calling {
     client: Client,
     push: RawMethod,
     pull: RawMethod,
+    is_read: bool,
 }
 
 struct State {
@@ -164,15 +166,24 @@ impl Sink for Sent {
         let lost = |loss| Miss::Final(StreamError::Lost(loss));
         let end = match outcome {
             Outcome::Response(Ok(body)) => Parcel::decode(body).ok_or(lost(Loss::Garbled)),
+            // A denial would say that a write has not run, and this one has had its place.
             Outcome::Response(Err(error)) if error.kind == ErrorKind::Denied => {
-                Err(Miss::Final(StreamError::Error(error)))
+                Err(if self.0.is_read {
+                    Miss::Final(StreamError::Error(error))
+                } else {
+                    lost(Loss::Revoked)
+                })
             }
             // Something else has the host's address, or an attached service's process has gone.
             Outcome::Response(Err(_)) => Err(lost(Loss::Forgotten)),
             Outcome::Busy(Refusal::Stopped) => Err(lost(Loss::Stopping)),
             Outcome::Busy(_) | Outcome::Timeout => Err(Miss::Passing),
         };
-        self.0.step(|it, now| it.caller.on_end(now, self.1, end));
+        self.0.step(|it, now| {
+            // Its host may not have heard.
+            let has_moved = !self.0.is_read && it.host.as_ref().is_some_and(Shard::is_retired);
+            it.caller.on_end(now, self.1, if has_moved { Err(lost(Loss::Moved)) } else { end });
+        });
     }
 }
 

@@ -90,7 +90,7 @@ impl Search {
         let time_left_us = time_left.map(|it| it.as_micros() as u64 + 1);
         let request = Open { time_left_us, peer: *PEER, ..request.clone() }.encode_to_vec();
         let replica = self.replicas.last().expect("a round ends when none is left");
-        let replica = Shard(Arc::clone(&replica.0), self.shard.1, None);
+        let replica = Shard(Arc::clone(&replica.0), self.shard.1, None, None);
         let client = self.client.with_timeout(FIRST_TIMEOUT * 4u32.pow(self.round));
         let (client, method) = (client.with_deadline(self.started_at + PATIENCE), *method);
         client.start(&replica, method, request.into(), Arc::new(Step(Some(self).into())), 0);
@@ -103,6 +103,7 @@ impl Search {
                 Ok(Opened { token: Some(token) }) => {
                     return Arc::clone(&self.calling).step(|state, now| {
                         state.caller.on_opened(now, token, self.started_at + PATIENCE);
+                        let replica = Shard(replica.0, None, None, self.shard.3.clone());
                         (state.host, state.search) = (Some(replica), Some(Box::new(self)));
                     });
                 }
