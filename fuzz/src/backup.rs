@@ -14,7 +14,7 @@ pub(crate) fn run(input: &[u8]) {
     let Ok(pieces) = decode::<Vec<&[u8]>>(input) else { return };
     let mut rest = Vec::new();
     let parts = pieces.iter().filter_map(|piece| decode::<ScanPart>(piece).ok());
-    let values = parts.flat_map(|part| part.into_values(&mut rest));
+    let values = parts.flat_map(|part| part.into_values(&mut rest)).flatten();
     assert!(values.map(|(key, it)| key.len() + it.bytes.len()).sum::<usize>() <= input.len());
 
     let (mut file, mut checksum) = (Vec::new(), 0);
@@ -63,10 +63,10 @@ pub(crate) fn run_order(input: &[u8]) {
     let (frames, mut file) = (Vec::from_iter(input.as_chunks().0.iter().map(frame)), Vec::new());
     let mut writer = Writer::new(&mut file).unwrap();
     frames.iter().chain([&Frame::End]).for_each(|frame| writer.put(frame).unwrap());
-    let read = order::read(&file[..], |_, _, batches: &mut usize| *batches += 1);
+    let read = order::read(&file[..], |_, _, _, batches: &mut usize| *batches += 1);
     let Ok((caches, scans)) = read else { return };
     for cache in caches.iter().filter(|it| it.shards > 0) {
-        assert_eq!(scans.values().filter(|it| it.0 == cache.name).count(), cache.shards);
+        assert_eq!(scans.values().filter(|it| it.0.cache == cache.name).count(), cache.shards);
     }
     for (scan, (_, checked)) in scans {
         let written = frames.iter().filter(|it| matches!(it, Frame::Keys(of, _) if *of == scan));

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use oncue::{Client, Outcome};
-use oncue_store::{ScanCursor, ScanPart, decode, encode};
+use oncue_store::{ScanCursor, ScanPart, decode_record, encode};
 
 use crate::unique::unique;
 use crate::wire::{SCAN, ScanRequest, undecodable};
@@ -17,6 +17,7 @@ pub struct Scan {
     request: Option<ScanRequest>,
     position: Option<u64>,
     rest: Vec<u8>,
+    doubtful: Vec<(Vec<u8>, Value)>,
 }
 
 impl Scan {
@@ -31,7 +32,7 @@ impl Scan {
         let (shard_id, seen) = (map.shard_id(cache, shard), position.of_shard(shard));
         let (seen, cursor) = ((seen.position, seen.fingerprint), ScanCursor::default());
         let request = Some(ScanRequest { shard_id, scan_id: unique(), seen, cursor });
-        Self { server, request, position: None, rest: Vec::new() }
+        Self { server, request, position: None, rest: Vec::new(), doubtful: Vec::new() }
     }
 
     /// Whether it has given every key.
@@ -39,9 +40,14 @@ impl Scan {
         self.request.is_none()
     }
 
-    /// Reads up to 32 KiB more. Stale values and leases are left out. After `Busy` or `Timeout` it
-    /// may be called again. `None` means that this replica cannot finish the scan, so begin
-    /// another.
+    /// The values so far that a delayed flush may have been due to erase, and whose reads fail.
+    pub fn take_doubtful(&mut self) -> Vec<(Vec<u8>, Value)> {
+        std::mem::take(&mut self.doubtful)
+    }
+
+    /// Reads up to 32 KiB more. Expired keys, stale values and leases are left out, and values in
+    /// doubt are [given apart](Self::take_doubtful). After `Busy` or `Timeout` it may be called
+    /// again. `None` means that this replica cannot finish the scan, so begin another.
     pub async fn next(&mut self, client: &Client) -> Outcome<Option<Vec<(Vec<u8>, Value)>>> {
         self.next_dated(client, Duration::MAX).await.0
     }
@@ -63,11 +69,17 @@ impl Scan {
             return (Outcome::Timeout, now);
         }
         let outcome = outcome.and_then(|response| {
-            let part: Option<ScanPart> = decode(&response).map_err(|_| undecodable())?;
+            let part: Option<ScanPart> = match &response[..] {
+                [0] => None,
+                [1, part @ ..] => Some(decode_record(part).map_err(|_| undecodable())?),
+                _ => return Err(undecodable()),
+            };
             let part = part.filter(|it| *self.position.get_or_insert(it.position) == it.position);
             Ok(part.map(|part| {
                 self.request = part.next.map(|cursor| ScanRequest { cursor, ..request });
-                part.into_values(&mut self.rest)
+                let [values, doubtful] = part.into_values(&mut self.rest);
+                self.doubtful.extend(doubtful);
+                values
             }))
         });
         (outcome, now)

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use oncue_cache::{Export, Value};
+use oncue_cache::{Export, Value, shard_of};
 
 pub(super) fn run(
     path: &Path,
@@ -23,7 +23,7 @@ pub(super) fn run(
             let shown = path.display();
             let file = File::options().write(true).create_new(true).mode(0o600).open(path);
             file.and_then(|file| {
-                print(export.doubtful_values(), &file).and_then(|()| file.sync_all())
+                print(export.placed_doubtful_values(), &file).and_then(|()| file.sync_all())
             })
             .with_context(|| format!("cannot write {shown}; give --doubtful a new file"))?;
             format!("are in {shown}")
@@ -32,7 +32,7 @@ pub(super) fn run(
     };
     let advice = (export.doubtful_values().next())
         .map(|_| format!(". The doubtful values, which the cache may never have held, {advice}"));
-    print(export.into_values(), io::stdout().lock())?;
+    print(export.into_placed_values(), io::stdout().lock())?;
     ensure!(
         gaps.is_empty(),
         "{}. The cache held what was printed, but keys may be missing, deleted or out of date, so \
@@ -43,11 +43,26 @@ pub(super) fn run(
     Ok(())
 }
 
-fn print(values: impl Iterator<Item = (Vec<u8>, Value)>, output: impl Write) -> io::Result<()> {
+/// A shard's number, and how many shards its cache has.
+type Place = (usize, usize);
+
+fn print(
+    values: impl Iterator<Item = (Option<Place>, Vec<u8>, Value)>,
+    output: impl Write,
+) -> io::Result<()> {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
     let mut output = BufWriter::new(output);
-    for (key, value) in values {
-        output.write_all(&command(&key, &value, unix_time))?;
+    let mut unplaced = 0;
+    for (place, key, value) in values {
+        unplaced += u64::from(place.is_none());
+        let chosen = place.filter(|&(shard, count)| shard_of(&key, count) != shard);
+        output.write_all(&command((chosen, &key), &value, unix_time))?;
+    }
+    if unplaced > 0 {
+        oncue_log::say!(
+            "warning: nothing says which shards {unplaced} keys were in. If their writers chose \
+             those, put the cluster's map beside the copy, as last.toml, and run this again"
+        );
     }
     output.flush()
 }
@@ -80,13 +95,19 @@ pub(super) fn discard(path: &Path, force: bool) -> Result<()> {
 }
 
 /// The memcached command that stores a value. Its expiry is a Unix time, so that the value lives no
-/// longer for being loaded late.
-fn command(key: &[u8], Value { bytes, flags, ttl }: &Value, unix_time: Duration) -> Vec<u8> {
+/// longer for being loaded late. It names the key's shard if its writer has `chosen` that.
+fn command(
+    (chosen, key): (Option<Place>, &[u8]),
+    Value { bytes, flags, ttl }: &Value,
+    unix_time: Duration,
+) -> Vec<u8> {
     let seconds = |ttl| unix_time.saturating_add(ttl).as_millis().div_ceil(1000);
     let (expiry, length) = (ttl.map_or(0, seconds).min(u32::MAX.into()), bytes.len());
     // In a `set`, a gateway would read part of such a key as something else, even as a command.
-    let line = if key.iter().any(u8::is_ascii_whitespace) {
-        format!("ms {} {length} b F{flags} T{expiry}", BASE64_STANDARD.encode(key)).into_bytes()
+    let line = if chosen.is_some() || key.iter().any(u8::is_ascii_whitespace) {
+        let shard = chosen.map(|(shard, count)| format!(" H{shard}/{count}")).unwrap_or_default();
+        let key = BASE64_STANDARD.encode(key);
+        format!("ms {key} {length} b F{flags} T{expiry}{shard}").into_bytes()
     } else {
         [b"set ", key, format!(" {flags} {expiry} {length}").as_bytes()].concat()
     };
@@ -99,8 +120,12 @@ mod tests {
 
     fn text(key: &str, ttl_ms: Option<u64>) -> String {
         let value = Value { bytes: b"v".into(), flags: 7, ttl: ttl_ms.map(Duration::from_millis) };
-        String::from_utf8(command(key.as_bytes(), &value, Duration::from_secs(1_000_000_000)))
-            .unwrap()
+        String::from_utf8(command(
+            (None, key.as_bytes()),
+            &value,
+            Duration::from_secs(1_000_000_000),
+        ))
+        .unwrap()
     }
 
     #[test]

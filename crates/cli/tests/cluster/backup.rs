@@ -17,6 +17,8 @@ use crate::support::{
     signal,
 };
 
+const SECOND: Duration = Duration::from_secs(1);
+
 #[test]
 fn a_backup_restores_every_kind_of_key_into_a_cluster_of_another_size() {
     let folder = tempfile::tempdir().unwrap();
@@ -495,4 +497,70 @@ fn the_durable_keys_that_a_restore_deletes_make_room_for_its_volatile_ones() {
     }
     // This fails if a volatile key is evicted.
     printed(run(&cluster, &format!("restore {path} --replace")));
+}
+
+/// Gives each of a cluster's four shards its own value of one key.
+pub(crate) fn fill_chosen_shards(cluster: &Cluster) {
+    let mut client = cluster.connect(0);
+    for shard in 0..4 {
+        client.expect(&format!("ms total 1 H{shard}/4\r\n{shard}\r\n"), "HD\r\n");
+    }
+}
+
+/// Each shard must have the value that [`fill_chosen_shards`] gave it.
+pub(crate) fn check_chosen_shards(cluster: &Cluster) {
+    let map = oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap();
+    let secret = oncue::Secret::load(Path::new(&cluster.map).with_file_name("secret")).unwrap();
+    let config = oncue::Config { secret, ..oncue::Config::new(([127, 0, 0, 1], 0).into()) };
+    let (host, patience) = (oncue::Host::bind(config).unwrap().start().unwrap(), 20 * SECOND);
+    let cache = oncue_cache::Cache::new(&map, "default").unwrap().with_timeouts(patience, patience);
+    let session = cache.session(host.client());
+    for shard in 0..4 {
+        let count = oncue_cache::Write::new("total", oncue_cache::Change::Increment(0));
+        let reply = block_on(session.write_to(shard, count)).into_result();
+        assert_eq!(reply, Ok(oncue_cache::Reply::Number(shard as u64)));
+    }
+}
+
+#[test]
+fn a_restore_puts_each_key_in_the_shard_that_its_writer_chose() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "4"]);
+    fill_chosen_shards(&cluster);
+    printed(run(&cluster, &format!("backup {path}")));
+    printed(run(&cluster, &format!("restore {path} --replace")));
+    check_chosen_shards(&cluster);
+    printed(run(&cluster, "cache add other --shards 3"));
+    let restore = format!("restore {path} --replace --cache default --into other");
+    expect_refusal(run(&cluster, &restore), "nothing was changed: 3 keys of default are in shards");
+}
+
+#[test]
+fn a_saved_quota_is_not_enough_for_a_volatile_cache() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    fill_mib(&cluster, 3);
+    printed(run(&cluster, "cache quota default --quota-mib 2"));
+    printed(run(&cluster, &format!("backup {path}")));
+    printed(run(&cluster, "cache add small --volatile --shards 1 --quota-mib 2"));
+    let restore = format!("restore {path} --replace --cache default --into small");
+    expect_refusal(run(&cluster, &restore), "nothing was changed: small needs up to 4 MiB");
+}
+
+#[test]
+fn a_restore_just_after_a_flush_finds_no_keys() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--shards", "8"]);
+    let mut client = cluster.connect(0);
+    client.fill(200);
+    printed(run(&cluster, &format!("backup {path}")));
+    for _ in 0..3 {
+        // Until the servers' counts have the keys, there is nothing for those to lag behind.
+        std::thread::sleep(SECOND);
+        client.expect("flush_all\r\n", "OK\r\n");
+        printed(run(&cluster, &format!("restore {path}")));
+    }
 }

@@ -71,3 +71,20 @@ fn the_values_whose_outcome_is_lost_go_to_a_second_file() {
     assert!(String::from_utf8_lossy(&export().stderr).contains("give --doubtful a new file"));
     assert_eq!(std::fs::read(&second).unwrap(), doubtful);
 }
+
+#[test]
+fn a_key_comes_back_to_the_shard_that_its_writer_chose() {
+    let folders = [(); 3].map(|()| Scratch::new().unwrap());
+    let [mut old, new, other] = [(0, "4"), (1, "4"), (2, "3")].map(|(index, shards)| {
+        Cluster::start(folders[index].path(), &["--servers", "1", "--shards", shards])
+    });
+    crate::backup::fill_chosen_shards(&old);
+    old.stop(SIGTERM);
+    let folder = old.nodes.servers[0].data_dir.to_str().unwrap();
+    let commands = printed(oncue(&["shard", "export", folder]));
+    let replies = |cluster: &Cluster, word: &str| {
+        cluster.connect(0).until_no_op(&commands).iter().filter(|it| it.contains(word)).count()
+    };
+    assert_eq!([replies(&new, "HD"), replies(&other, "chose its shard")], [3, 3]);
+    crate::backup::check_chosen_shards(&new);
+}

@@ -8,7 +8,7 @@ use oncue_cache::Export;
 use oncue_rig::{Process, Scratch, ServerEntry};
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, Memcached, is_gone, respawn, signal};
+use crate::support::{Cluster, Memcached, expect_refusal, is_gone, printed, respawn, run, signal};
 
 /// Long enough for the servers to be killed first, on a loaded machine too.
 const DELAY: Duration = Duration::from_secs(5);
@@ -136,6 +136,14 @@ fn a_value_that_a_flush_may_have_been_due_to_take_is_neither_read_nor_missed() {
         let replies = cluster.connect(0).until_no_op(&format!("{request}\r\n"));
         assert!(replies[0].starts_with("SERVER_ERROR "), "{request}: {replies:?}");
     }
+    let backup = folder.path().join("backup").display().to_string();
+    printed(run(&cluster, &format!("backup {backup}")));
+    printed(run(&cluster, "cache add copy --shards 1"));
+    let restore =
+        |flag| run(&cluster, &format!("restore {backup} --cache default --into copy{flag}"));
+    expect_refusal(restore(""), "due to erase 1 values");
+    assert!(printed(restore(" --in-doubt skip")).starts_with("restored 0 keys"));
+    assert!(printed(restore(" --in-doubt restore")).starts_with("restored 1 keys"));
     // The count would be tried for a minute.
     client.expect("incr spared 1 noreply\r\ndelete spared\r\n", "DELETED\r\n");
     client.expect("add spared 0 0 1\r\n3\r\nincr spared 1\r\n", "STORED\r\n4\r\n");

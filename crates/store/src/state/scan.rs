@@ -35,7 +35,14 @@ pub struct ScanPart {
     pub position: u64,
     /// Where the next begins, unless this is the last.
     pub next: Option<ScanCursor>,
+    /// Which of the records that end in it a flush has left in doubt, by their order. An earlier
+    /// release neither sends nor reads this.
+    #[serde(default)]
+    doubtful: Vec<u32>,
 }
+
+/// Keys with their values.
+type Values = Vec<(Vec<u8>, Value)>;
 
 /// The key and the value follow.
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -51,6 +58,7 @@ impl View {
     /// The part that begins at `cursor`. Stale values and leases are left out.
     pub fn scan(&self, cursor: ScanCursor, now: Time) -> ScanPart {
         let (mut bytes, mut next) = (Vec::with_capacity(PART_BYTES_MAX), Some(cursor));
+        let (time_ms, mut ended, mut doubtful) = (self.log_time_ms(now), 0, Vec::new());
         for _ in 0..PART_LEAVES_MAX {
             let Some(ScanCursor { hash, bytes_read }) = next else { break };
             let (items, last_hash) = self.table.leaf_at(hash);
@@ -63,6 +71,14 @@ impl View {
                     value_bytes: (item.as_ref().value.len() as u32).into(),
                     key_bytes: header.key_bytes,
                 };
+                let unread = (size_of::<Record>() + item.body().len()).saturating_sub(skipped);
+                if (1..=PART_BYTES_MAX - bytes.len()).contains(&unread) {
+                    // What outlasts a flush that is due has been spared by it.
+                    doubtful.extend(
+                        (self.is_doubtful(item) || self.flush_ms <= time_ms).then_some(ended),
+                    );
+                    ended += 1;
+                }
                 for piece in [record.as_bytes(), item.body()] {
                     let unread = piece.get(skipped..).unwrap_or_default();
                     skipped = skipped.saturating_sub(piece.len());
@@ -75,26 +91,29 @@ impl View {
             }
             next = last_hash.checked_add(1).map(|hash| ScanCursor { hash, bytes_read: 0 });
         }
-        let time_ms = self.log_time_ms(now);
-        ScanPart { bytes, time_ms, position: self.position, next }
+        ScanPart { bytes, time_ms, position: self.position, next, doubtful }
     }
 }
 
 impl ScanPart {
-    /// The keys that it completes, with the times that they have left. `rest` carries the start of
-    /// a record from each part to the next.
-    pub fn into_values(self, rest: &mut Vec<u8>) -> Vec<(Vec<u8>, Value)> {
+    /// The keys that it completes and that have time left, with that time: first the sound ones,
+    /// and then those in doubt. `rest` carries the start of a record from each part to the next.
+    pub fn into_values(self, rest: &mut Vec<u8>) -> [Values; 2] {
         rest.extend(self.bytes);
-        let (mut values, mut unread) = (Vec::new(), &rest[..]);
+        let (mut values, mut unread, mut ended) = ([Values::new(), Values::new()], &rest[..], 0);
         while let Ok((record, after)) = Record::ref_from_prefix(unread)
             && let Some((key, after)) = after.split_at_checked(record.key_bytes.into())
             && let Some((value, after)) = after.split_at_checked(record.value_bytes.get() as usize)
         {
             let ends_ms = Some(record.ends_ms.get()).filter(|&ends_ms| ends_ms != NEVER_MS);
             let ttl = ends_ms.map(|ms| Duration::from_millis(ms.saturating_sub(self.time_ms)));
-            values
-                .push((key.into(), Value { bytes: value.into(), flags: record.flags.get(), ttl }));
-            unread = after;
+            // A shard sweeps its expired keys only bit by bit.
+            if ttl != Some(Duration::ZERO) {
+                let value = Value { bytes: value.into(), flags: record.flags.get(), ttl };
+                let is_doubtful = self.doubtful.binary_search(&ended).is_ok();
+                values[usize::from(is_doubtful)].push((key.into(), value));
+            }
+            (unread, ended) = (after, ended + 1);
         }
         rest.drain(..rest.len() - unread.len());
         values
@@ -110,7 +129,7 @@ mod tests {
     use crate::{Change, Edit, Epoch, Table, VALUE_BYTES_MAX, Write};
 
     #[test]
-    fn a_scan_gives_each_value_once_whatever_its_size() {
+    fn a_scan_gives_each_unexpired_value_once_whatever_its_size() {
         let (mut state, mut expected) = (State::new(Table::new(1)), BTreeMap::new());
         for number in 0..5_000u32 {
             let size = if number % 1_000 == 0 { VALUE_BYTES_MAX } else { number as usize % 300 };
@@ -118,7 +137,14 @@ mod tests {
             let value = Value { bytes: vec![number as u8; size], flags: number % 5, ttl };
             state.run(&Write::new(number.to_le_bytes(), Change::Set(value.clone())));
             let ttl = ttl.map(|ttl| ttl - Duration::from_secs(1));
-            expected.insert(number.to_le_bytes().to_vec(), Value { ttl, ..value });
+            if ttl != Some(Duration::ZERO) {
+                let is_doubtful = number <= 2_500;
+                expected
+                    .insert(number.to_le_bytes().to_vec(), (is_doubtful, Value { ttl, ..value }));
+            }
+            if number == 2_500 {
+                state.summary.doubtful_cas_max = state.summary.last_cas;
+            }
         }
         state.run(&Write::new("leased", Change::edit(None, Edit::Lease(None))));
         let view = state.view(0, (Epoch::FIRST, 0), (Time::ZERO, 0));
@@ -127,8 +153,11 @@ mod tests {
         while let Some(part) = next.map(|cursor| view.scan(cursor, Time::from_secs(1))) {
             assert!(part.bytes.len() <= PART_BYTES_MAX);
             next = part.next;
-            for (key, value) in part.into_values(&mut rest) {
-                assert!(expected.remove(&key) == Some(value), "{key:?}");
+            for (values, are_doubtful) in part.into_values(&mut rest).into_iter().zip([false, true])
+            {
+                for (key, value) in values {
+                    assert!(expected.remove(&key) == Some((are_doubtful, value)), "{key:?}");
+                }
             }
         }
         assert!(expected.is_empty() && rest.is_empty());

@@ -352,14 +352,14 @@ fn a_value_that_a_flush_leaves_in_doubt_fails_reads_and_counts_until_it_is_set_o
 }
 
 #[test]
-#[ignore = "known bug: a-backup-launders-doubtful-values"]
 fn a_backup_does_not_pass_a_value_in_doubt_for_a_sound_one() {
     let mut trial = undated_trial();
     (0..2).for_each(|_| trial.save(None));
     trial.run_ms(9_000);
     let (view, now) = (trial.world.replica(0).view().unwrap(), trial.world.clock(0));
-    let values = view.scan(Default::default(), now).into_values(&mut Vec::new());
+    let [values, doubtful] = view.scan(Default::default(), now).into_values(&mut Vec::new());
     assert!(values.iter().all(|(key, _)| !view.is_overdue(key, || now)), "{values:?}");
+    assert!(!doubtful.is_empty() && doubtful.iter().all(|(key, _)| view.is_overdue(key, || now)));
 }
 
 #[test]

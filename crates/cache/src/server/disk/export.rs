@@ -30,7 +30,9 @@ pub struct Export {
     /// What could not be read, in an operator's words. Unless this is empty, keys may be missing,
     /// or have values that were later changed.
     pub gaps: Vec<String>,
-    shards: Vec<Replayed>,
+    /// Each with its number and its cache's count of shards, if a map names it.
+    shards: Vec<(Option<Place>, Replayed)>,
+    places: BTreeMap<u64, Place>,
     /// Only the log's history is wanted, so most of a snapshot need not be read.
     skips_keys: bool,
     memory_dir: Option<PathBuf>,
@@ -39,6 +41,9 @@ pub struct Export {
     /// How many of the replicas knew that they lacked writes.
     lost: usize,
 }
+
+/// A shard's number, and how many shards its cache has.
+type Place = (usize, usize);
 
 impl Export {
     /// A server's folder or log has all its caches, and `cache` must then say which one to read.
@@ -71,7 +76,10 @@ impl Export {
             )));
         }
         let mut caches = std::mem::take(&mut export.caches);
-        caches.extend(caches_in_map_near(path));
+        for (shard_id, cache, place) in shards_in_map_near(path) {
+            caches.insert(shard_id, cache);
+            export.places.insert(shard_id, place);
+        }
         let cache_of = |(shard_id, ..): &Shard| caches.get(shard_id).map(String::as_str);
         let names = BTreeSet::from_iter(shards.iter().filter_map(cache_of));
         let nameless = shards.iter().filter(|shard| cache_of(shard).is_none()).count();
@@ -109,22 +117,37 @@ impl Export {
         let mut export = Self { skips_keys: true, ..Self::default() };
         let [(shard_id, snapshot, log)] = export.read_folder(folder).ok()?.try_into().ok()?;
         export.replay(shard_id, snapshot, log);
-        export.gaps.is_empty().then(|| export.shards[0].recovery().end())
+        export.gaps.is_empty().then(|| export.shards[0].1.recovery().end())
     }
 
     /// Every key that is still there, with a value that the cache held and the time that it has
     /// left now. If a key comes twice, the later value is the newer.
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
+        self.into_placed_values().map(|(_, key, value)| (key, value))
+    }
+
+    /// The same, each after its shard's number and its cache's count of shards. A writer may have
+    /// chosen a shard other than the key's own. Only a map beside the copy says which shard it is.
+    pub fn into_placed_values(self) -> impl Iterator<Item = (Option<Place>, Vec<u8>, Value)> {
         let now = crate::server::wall_clock::read();
-        self.shards.into_iter().flat_map(move |shard| shard.into_values(now))
+        self.shards.into_iter().flat_map(move |(place, shard)| {
+            shard.into_values(now).map(move |(key, value)| (place, key, value))
+        })
     }
 
     /// The values that the cache may have held, or may never have: those of writes whose outcome
     /// depends on what is lost, of records that a client's value could have passed for, and those
     /// that a flush has left in doubt. If a key comes twice, the later value is the likelier.
     pub fn doubtful_values(&self) -> impl Iterator<Item = (Vec<u8>, Value)> {
+        self.placed_doubtful_values().map(|(_, key, value)| (key, value))
+    }
+
+    /// The same, as in [`Self::into_placed_values`].
+    pub fn placed_doubtful_values(&self) -> impl Iterator<Item = (Option<Place>, Vec<u8>, Value)> {
         let now = crate::server::wall_clock::read();
-        self.shards.iter().flat_map(move |shard| shard.doubtful_values(now))
+        self.shards.iter().flat_map(move |(place, shard)| {
+            shard.doubtful_values(now).map(|(key, value)| (*place, key, value))
+        })
     }
 
     fn read_folder(&mut self, folder: &Path) -> Result<Vec<Shard>, Error> {
@@ -244,21 +267,22 @@ impl Export {
         }
         let seat = self.seats.get(&shard_id).copied();
         self.lost += usize::from(replayed.recovery().had_lost_data(seat));
-        self.shards.push(replayed);
+        self.shards.push((self.places.get(&shard_id).copied(), replayed));
     }
 }
 
 type Shard = (u64, Remains, ShardLog);
 
-/// The cache of each shard, by the map in a folder around `path`. A shard's id is a hash of its
-/// cluster and cache, so a wrong map only names none.
-fn caches_in_map_near(path: &Path) -> Vec<(u64, String)> {
+/// The cache and the place of each shard, by the map in a folder around `path`. A shard's id is a
+/// hash of its cluster and cache, so a wrong map only names none.
+fn shards_in_map_near(path: &Path) -> Vec<(u64, String, Place)> {
     let mut caches = Vec::new();
     // A snapshot in a copy that is set aside lies deepest.
     for map in path.ancestors().take(5).filter_map(|it| ShardMap::load(&it.join(MAP_FILE)).ok()) {
         for cache in &map.caches {
-            let ids = (0..cache.shards.len()).map(|shard| map.shard_id(cache, shard));
-            caches.extend(ids.map(|id| (id, cache.name.clone())));
+            let count = cache.shards.len();
+            let name = |shard| (map.shard_id(cache, shard), cache.name.clone(), (shard, count));
+            caches.extend((0..count).map(name));
         }
     }
     caches

@@ -29,6 +29,8 @@ pub(super) enum Frame {
     Keys(u64, Vec<Saved>),
     Finished(u64),
     End,
+    /// As `Keys`, for values that a delayed flush may have been due to erase.
+    Doubtful(u64, Vec<Saved>),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! `oncue backup` and `oncue restore`.
 
 mod archive;
+mod contents;
 mod coverage;
 mod input;
 pub(crate) mod keys;

@@ -87,7 +87,9 @@ impl Reader {
     ) -> Result<Sum> {
         let mut read = |attempt, patience: &mut Patience| {
             let (mut scan, mut sum) = (self.begin((name, cache), shard, attempt)?, start.clone());
-            while !scan.is_done() && add(&mut sum, self.next_keys(&mut scan)?) {
+            while !scan.is_done()
+                && add(&mut sum, self.next_keys(&mut scan)?.into_iter().flatten().collect())
+            {
                 patience.renew();
             }
             Ok(sum)
@@ -119,7 +121,8 @@ impl Reader {
         Ok(Scan::new(&map, (cache, shard), map.servers[*server].address, &session.position()))
     }
 
-    pub(super) fn next_keys(&self, scan: &mut Scan) -> Result<Vec<Saved>> {
+    /// The sound values, and then those in doubt.
+    pub(super) fn next_keys(&self, scan: &mut Scan) -> Result<[Vec<Saved>; 2]> {
         let (started, mut error_max) = (Instant::now(), EXPIRY_ERROR_USUAL);
         let (values, date) = loop {
             let (outcome, date) = block_on(scan.next_dated(&self.client, error_max));
@@ -138,7 +141,8 @@ impl Reader {
             let expires_unix_ms = ttl.map(|ttl| now_ms.saturating_add(ttl.as_millis() as u64));
             Saved { key, value: bytes, flags, expires_unix_ms }
         };
-        Ok(values.ok_or(anyhow!("its replicas are not ready"))?.into_iter().map(save).collect())
+        let values = values.ok_or(anyhow!("its replicas are not ready"))?;
+        Ok([values, scan.take_doubtful()].map(|values| values.into_iter().map(save).collect()))
     }
 }
 

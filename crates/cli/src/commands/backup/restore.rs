@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::io::{BufReader, Read, Seek};
+use std::io::{BufReader, Seek};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,16 +10,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use oncue::{Client, Config, Outcome};
-use oncue_cache::{
-    Cache, CacheEntry, Change, Reply, Retry, Session, ShardMap, Value, Write, shard_of,
-};
+use oncue_cache::{Cache, CacheEntry, Change, Reply, Retry, Session, ShardMap, Value, Write};
 use oncue_fleet::MapSource;
 use oncue_fleet::steward::Survey;
 use pollster::block_on;
 
 use super::archive::{self, Frame, Saved};
+use super::contents::{Contents, InDoubt, Plan, Spread, unexpired};
 use super::input::Input;
-use super::order;
+use super::order::Origin;
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::{CALL_TIME, Reader};
 use super::replaced::Replaced;
@@ -34,7 +33,9 @@ const NEEDS_ADMIN: &str =
     "no key was changed, since a restore flushes its cache, and only `admin` may flush it";
 const WRITE_TIME: Duration = Duration::from_secs(2);
 const ALLOWANCE_WAIT: Duration = Duration::from_secs(10);
-const ALLOWANCE_POLL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer than a server's count of keys stands still while it is out of date.
+const COUNT_WAIT: Duration = Duration::from_secs(2);
 const OPEN_WRITES_MAX: usize = 4096;
 const OPEN_BYTES_MAX: u64 = 8 << 20;
 /// Writing a key costs the servers about as much as saving this many bytes.
@@ -58,6 +59,10 @@ pub(crate) struct Arguments {
     /// Where --replace keeps the old keys until it has succeeded [default: beside FILE].
     #[arg(long, value_name = "DIR", requires = "replace")]
     keep_in: Option<PathBuf>,
+    /// What becomes of values that a delayed flush had left in doubt. A backup that has any is
+    /// refused without it.
+    #[arg(long, value_name = "FATE")]
+    in_doubt: Option<InDoubt>,
     /// Makes every check, and changes nothing.
     #[arg(long)]
     check: bool,
@@ -65,20 +70,6 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "MIB", default_value_t = 25)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     rate_mib: u32,
-}
-
-/// By the shard that they would be restored to.
-type Spread = BTreeMap<usize, Amount>;
-
-/// What a sound backup holds.
-#[derive(Default)]
-struct Contents {
-    /// By name, without the keys that have expired.
-    caches: BTreeMap<String, Spread>,
-    /// The cache of each scan that was finished.
-    scans: BTreeMap<u64, String>,
-    /// Those that the caches had.
-    quotas_mib: BTreeMap<String, NonZeroU32>,
 }
 
 /// One cache of the backup, and where it goes.
@@ -95,7 +86,7 @@ struct Restore<'a> {
     arguments: &'a Arguments,
     file: File,
     /// As in [`Contents`].
-    scans: BTreeMap<u64, String>,
+    scans: BTreeMap<u64, Origin>,
     targets: Vec<Target>,
     source: MapSource,
     client: Client,
@@ -114,7 +105,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let shards_of = |name: &str| {
         map.cache(arguments.into.as_deref().unwrap_or(name)).map_or(1, |cache| cache.shards.len())
     };
-    let (Contents { mut caches, scans, quotas_mib }, file) = examine(&mut input, shards_of)
+    let plan = Plan { shards_of: &shards_of, in_doubt: arguments.in_doubt };
+    let (Contents { mut caches, scans, quotas_mib }, file) = plan
+        .examine(&mut input)
         .and_then(|contents| Ok((contents, input.rewound()?)))
         .with_context(|| format!("nothing was changed, since {shown} cannot be used"))?;
     if let Some(name) = &arguments.cache {
@@ -125,7 +118,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let map = latest_map(&source);
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let (client, mut targets) = (host.client(), Vec::new());
-    for (saved_name, spread) in caches {
+    for (saved_name, tally) in caches {
         let name = arguments.into.as_ref().unwrap_or(&saved_name).clone();
         let shards = shards_of(&saved_name);
         ensure!(
@@ -135,6 +128,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         map.cache(&name)
             .context("add it with `oncue cache add`, or use --into")
             .context(UNCHANGED)?;
+        let spread = tally.into_spread(&saved_name).context(UNCHANGED)?;
         let cache = Cache::new(&map, &name)?.with_timeouts(WRITE_TIME, WRITE_TIME);
         let (session, follower) = (cache.session(host.client()).shared_sibling(), cache.clone());
         source.follow(move |map| follower.follow(map))?;
@@ -150,7 +144,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             "{shown} is sound, and its {total} can be restored"
         ));
     }
-    let done = restore.carry_out(&map, shards_of)?;
+    let done = restore.carry_out(&map, plan)?;
     output::print_line(format_args!("restored {done}"))
 }
 
@@ -170,23 +164,35 @@ impl Restore<'_> {
     }
 
     fn check(&self, map: &ShardMap) -> Result<()> {
-        let (needs, replaces) = (self.needs(), self.arguments.replace);
-        for Target { name, old_quota_mib, .. } in &self.targets {
-            check_target(map, &self.client, (name, &needs), *old_quota_mib, replaces)
-                .context(UNCHANGED)?;
-        }
-        for Target { name, cache, .. } in self.targets.iter().filter(|_| !replaces) {
-            let keys = self.reader.count(name, cache, 1).context(UNCHANGED)?;
-            ensure!(keys == 0, "{UNCHANGED}: {name} {HAS_KEYS}");
+        let needs = self.needs();
+        for target in &self.targets {
+            self.check_target(map, target, &needs).context(UNCHANGED)?;
         }
         self.targets.iter().try_for_each(|it| check_rights(map, &self.client, &it.name))
     }
 
-    fn carry_out(&self, map: &ShardMap, shards_of: impl Fn(&str) -> usize) -> Result<Amount> {
+    fn check_target(&self, map: &ShardMap, target: &Target, needs: &Needs) -> Result<()> {
+        let (client, cache) = (&self.client, map.cache(&target.name)?);
+        let mut survey = survey(map, client, cache)?;
+        if self.arguments.replace {
+            check_known(map, &survey, cache)?;
+        } else {
+            let name = &target.name;
+            ensure!(self.reader.count(name, &target.cache, 1)? == 0, "{name} {HAS_KEYS}");
+            survey = await_no_keys(map, client, cache, survey)?;
+        }
+        survey.measure_disks(&client.with_timeout(CALL_TIME), map.servers.iter());
+        needs.check_memory((map, &survey), cache, target.old_quota_mib, || {
+            granted_excess_bytes(map, client, cache)
+        })?;
+        if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map) }
+    }
+
+    fn carry_out(&self, map: &ShardMap, plan: Plan) -> Result<Amount> {
         let replaced = self.save_replaced(map).context(UNCHANGED)?;
         let discard = || replaced.iter().for_each(Replaced::discard);
         self.prepare().inspect_err(|_| discard())?;
-        let done = self.write(map, shards_of).map_err(|error| match &replaced {
+        let done = self.write(map, plan).map_err(|error| match &replaced {
             Some(replaced) => anyhow!("{error:#}; {}", replaced.advice()),
             None => error,
         })?;
@@ -231,27 +237,28 @@ impl Restore<'_> {
             self.targets.iter().any(|it| map.cache(&it.name).is_ok_and(CacheEntry::is_volatile));
         while has_volatile
             && started.elapsed() < ALLOWANCE_WAIT
-            && !needs.are_allowed(map, &Survey::take(&self.client, map))
+            && !needs.are_allowed(&Survey::take(&self.client, map))
         {
-            std::thread::sleep(ALLOWANCE_POLL);
+            std::thread::sleep(POLL_INTERVAL);
         }
     }
 
-    fn write(&self, map: &ShardMap, shards_of: impl Fn(&str) -> usize) -> Result<Amount> {
+    fn write(&self, map: &ShardMap, plan: Plan) -> Result<Amount> {
         if self.arguments.replace {
             self.flush_all(Duration::ZERO).context(INCOMPLETE)?;
         }
         self.await_allowances(map);
         let session_of = |scan| {
-            let name = self.scans.get(&scan)?;
-            self.targets.iter().find(|it| it.saved_name == *name).map(|it| &it.session)
+            let origin = self.scans.get(&scan)?;
+            Some((origin, &self.targets.iter().find(|it| it.saved_name == origin.cache)?.session))
         };
         let pace = Pace::new(self.arguments.rate_mib, KEY_COST_BYTES);
-        let done = write_all(&self.file, session_of, pace, self.total()).context(INCOMPLETE)?;
+        let done =
+            write_all(&self.file, (plan, session_of), pace, self.total()).context(INCOMPLETE)?;
         for Target { saved_name, name, cache, .. } in &self.targets {
             if map.cache(name)?.is_volatile() {
                 let kept = self.reader.count(name, cache, u64::MAX)?;
-                check_kept(&self.file, &shards_of, (saved_name, name), kept)?;
+                check_kept(&self.file, plan, (saved_name, name), kept)?;
             }
         }
         Ok(done)
@@ -263,15 +270,10 @@ fn latest_map(source: &MapSource) -> Arc<ShardMap> {
     source.refresh().unwrap_or_else(|_| source.latest())
 }
 
-fn check_kept(
-    mut file: &File,
-    shards_of: impl Fn(&str) -> usize,
-    (name, target): (&str, &str),
-    kept: u64,
-) -> Result<()> {
+fn check_kept(mut file: &File, plan: Plan, (name, target): (&str, &str), kept: u64) -> Result<()> {
     // Counted afterwards, so that no key which expired meanwhile is missed.
     file.rewind()?;
-    let due: u64 = examine(file, shards_of)?.caches[name].values().map(|it| it.keys).sum();
+    let due: u64 = plan.examine(file)?.caches[name].spread.values().map(|it| it.keys).sum();
     ensure!(
         kept >= due,
         "the volatile cache {target} has kept only {kept} of {due} keys; raise its quota \
@@ -280,51 +282,31 @@ fn check_kept(
     Ok(())
 }
 
-fn unexpired(mut keys: Vec<Saved>) -> Vec<Saved> {
-    let now_ms = unix_ms();
-    keys.retain(|saved| saved.expires_unix_ms.is_none_or(|at_ms| at_ms > now_ms));
-    keys
+fn survey(map: &ShardMap, client: &Client, cache: &CacheEntry) -> Result<Survey> {
+    crate::commands::cache::survey_once_serving(map, client, cache)?
+        .with_context(|| format!("a shard of {} is down; see `oncue shard status`", cache.name))
 }
 
-fn examine(file: impl Read, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
-    let (mut contents, mut progress) = (Contents::default(), Progress::new());
-    let (caches, scans) = order::read(BufReader::new(file), |name, keys, spread: &mut Spread| {
-        progress.add(Amount::of(&keys), " checked");
-        let shards = shards_of(name);
-        for saved in unexpired(keys) {
-            spread.entry(shard_of(&saved.key, shards)).or_default().add(Amount::of(&[saved]));
-        }
-    })?;
-    for (scan, (name, spread)) in scans {
-        let all = contents.caches.entry(name.clone()).or_default();
-        spread.into_iter().for_each(|(shard, more)| all.entry(shard).or_default().add(more));
-        contents.scans.insert(scan, name);
-    }
-    contents.quotas_mib.extend(caches.into_iter().filter_map(|it| Some((it.name, it.quota_mib?))));
-    Ok(contents)
-}
-
-fn check_target(
+/// The servers' counts have the stale values and leases that a scan leaves out. But they lag behind
+/// a flush, and have expired keys until those are swept, so they get time for as long as they fall.
+fn await_no_keys(
     map: &ShardMap,
     client: &Client,
-    (name, needs): (&str, &Needs),
-    old_quota_mib: Option<NonZeroU32>,
-    replaces: bool,
-) -> Result<()> {
-    let cache = map.cache(name)?;
-    let mut survey = crate::commands::cache::survey_once_serving(map, client, cache)?
-        .with_context(|| format!("a shard of {name} is down; see `oncue shard status`"))?;
-    let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);
-    // This count may lag, but has the stale values and leases that a scan leaves out.
-    ensure!(replaces || ready.clone().all(|it| it.keys == 0), "{name} {HAS_KEYS}");
-    if replaces {
-        check_known(map, &survey, cache)?;
+    cache: &CacheEntry,
+    mut latest: Survey,
+) -> Result<Survey> {
+    let (mut least, mut fell_at) = (u64::MAX, Instant::now());
+    loop {
+        let ready =
+            latest.servers.values().flatten().filter(|it| it.ready && it.cache == cache.name);
+        match ready.map(|it| it.keys).sum() {
+            0 => return Ok(latest),
+            keys if keys < least => (least, fell_at) = (keys, Instant::now()),
+            _ => ensure!(fell_at.elapsed() < COUNT_WAIT, "{} {HAS_KEYS}", cache.name),
+        }
+        std::thread::sleep(POLL_INTERVAL);
+        latest = survey(map, client, cache)?;
     }
-    survey.measure_disks(&client.with_timeout(CALL_TIME), map.servers.iter());
-    needs.check_memory((map, &survey), cache, old_quota_mib, || {
-        granted_excess_bytes(map, client, cache)
-    })?;
-    if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map) }
 }
 
 fn check_rights(map: &ShardMap, client: &Client, name: &str) -> Result<()> {
@@ -352,18 +334,24 @@ fn settle(outcome: Outcome<Reply>) -> Result<()> {
 
 fn write_all<'a>(
     file: &File,
-    session_of: impl Fn(u64) -> Option<&'a Session>,
+    (plan, session_of): (Plan, impl Fn(u64) -> Option<(&'a Origin, &'a Session)>),
     mut pace: Pace,
     total: Amount,
 ) -> Result<Amount> {
     let (mut open, mut open_bytes, mut progress) = (VecDeque::new(), 0, Progress::new());
     archive::read(BufReader::new(file), |frame| {
-        let Frame::Keys(scan, keys) = frame else { return Ok(()) };
-        let Some(session) = session_of(scan) else { return Ok(()) };
+        let (scan, keys) = match frame {
+            Frame::Keys(scan, keys) => (scan, keys),
+            Frame::Doubtful(scan, keys) if plan.in_doubt == Some(InDoubt::Restore) => (scan, keys),
+            _ => return Ok(()),
+        };
+        let Some((origin, session)) = session_of(scan) else { return Ok(()) };
         let keys = unexpired(keys);
         let amount = Amount::of(&keys);
         for (key, value) in with_time_left(keys, unix_ms) {
-            let (shard, bytes) = (shard_of(&key, session.shard_count()), value.bytes.len());
+            // The check passed over a key that had expired, and the clock may have gone back.
+            let Some(shard) = plan.shard_for(origin, &key) else { continue };
+            let bytes = value.bytes.len();
             let write = Write::new(key, Change::Restore(value));
             open.push_back((session.write_retrying(shard, write, Retry::Patiently), bytes as u64));
             open_bytes += bytes as u64;

@@ -69,14 +69,14 @@ impl Needs<'_> {
     }
 
     /// What its server must allow a volatile replica, for that to evict no restored key.
-    fn allowance_bytes(&self, map: &ShardMap, replica: &ReplicaStatus) -> u64 {
-        self.of(replica).unwrap_or(0).min(quota_bytes(map, replica))
+    fn allowance_bytes(&self, replica: &ReplicaStatus) -> u64 {
+        self.of(replica).unwrap_or(0)
     }
 
     /// Whether the servers allow the volatile replicas that much by now.
-    pub(super) fn are_allowed(&self, map: &ShardMap, survey: &Survey) -> bool {
+    pub(super) fn are_allowed(&self, survey: &Survey) -> bool {
         let mut volatile = survey.servers.values().flatten().filter(|it| it.is_volatile);
-        volatile.all(|it| it.quota_bytes.is_none_or(|now| self.allowance_bytes(map, it) <= now))
+        volatile.all(|it| it.quota_bytes.is_none_or(|now| self.allowance_bytes(it) <= now))
     }
 
     pub(super) fn check_memory(
@@ -89,7 +89,9 @@ impl Needs<'_> {
         let (name, shards) = (cache.name.as_str(), cache.shards.len());
         let fullest = (0..shards).map(|shard| self.0[&(name, shard)]).fold(0, u64::max);
         let needed_mib = (fullest * shards as u64).div_ceil(1 << 20);
-        // A full cache has a little more than its quota, and must still take its own backup.
+        // A full cache has more than its quota, and must still take its own backup. A durable one
+        // lets restored keys pass its quota, but a volatile one would evict them.
+        let old_quota_mib = old_quota_mib.filter(|_| !cache.is_volatile());
         let suffices = |mib: NonZeroU32| {
             needed_mib <= mib.get().into() || old_quota_mib.is_some_and(|old| old <= mib)
         };
@@ -112,7 +114,7 @@ impl Needs<'_> {
             for replica in volatile {
                 bytes += self.of(replica).unwrap_or(0);
                 ensure!(
-                    replica.cache != name || self.allowance_bytes(map, replica) <= ceiling,
+                    replica.cache != name || self.allowance_bytes(replica) <= ceiling,
                     "{server} would evict keys of {name}; raise its memory limit, or add servers"
                 );
             }

@@ -179,7 +179,7 @@ impl Backup<'_> {
         (pace, patience): (&mut Pace, &mut Patience),
     ) -> io::Result<Result<()>> {
         let (number, mut amount) = (self.last_scan.fetch_add(1, Relaxed), Amount::default());
-        let (name, handle) = &self.caches[cache];
+        let ((name, handle), mut doubts) = (&self.caches[cache], 0);
         let mut scan = match self.reader.begin((name, handle), shard, attempt) {
             Ok(scan) => scan,
             Err(why) => return Ok(Err(why)),
@@ -189,18 +189,29 @@ impl Backup<'_> {
             if self.has_failed.load(Relaxed) {
                 return Ok(Err(anyhow!("another shard has failed")));
             }
-            let keys = match self.reader.next_keys(&mut scan) {
+            let [keys, doubtful] = match self.reader.next_keys(&mut scan) {
                 Ok(keys) => keys,
                 Err(why) => return Ok(Err(why)),
             };
             patience.renew();
-            let (more, mut output) = (Amount::of(&keys), self.output.lock());
+            let (mut more, mut output) = (Amount::of(&keys), self.output.lock());
+            if !doubtful.is_empty() {
+                more.add(Amount::of(&doubtful));
+                doubts += doubtful.len();
+                output.writer.put(&Frame::Doubtful(number, doubtful))?;
+            }
             let left = output.shards_left;
             output.writer.put(&Frame::Keys(number, keys))?;
             output.progress.add(more, format_args!(" read, and {left} shards to go"));
             drop(output);
             amount.add(more);
             pace.wait_after(more);
+        }
+        if doubts > 0 {
+            oncue_log::say!(
+                "warning: a delayed flush has left {doubts} values of {name}/{shard} in doubt, so \
+                 a restore will need --in-doubt"
+            );
         }
         let mut output = self.output.lock();
         output.shards_left -= 1;

@@ -75,5 +75,5 @@ fn keys_of(view: &View) -> impl Iterator<Item = Vec<u8>> {
     let parts =
         std::iter::successors(Some(scan(ScanCursor::default())), move |it| it.next.map(scan));
     let mut rest = Vec::new();
-    parts.flat_map(move |part| part.into_values(&mut rest)).map(|(key, _)| key)
+    parts.flat_map(move |part| part.into_values(&mut rest)).flatten().map(|(key, _)| key)
 }
