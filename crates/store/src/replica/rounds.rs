@@ -58,6 +58,8 @@ pub(super) struct Rounds {
     window: Window,
     backlog: Option<Backlog>,
     finished_at: Time,
+    /// What was in doubt when the line's writes were checked. See [`Replica::values_in_doubt`].
+    checked_against: (bool, u64),
 }
 
 impl Rounds {
@@ -187,12 +189,27 @@ impl Replica {
         for id in self.rounds.take_late(self.now) {
             self.end_request(id, Err(Refusal::Late));
         }
+        let in_doubt = self.values_in_doubt();
+        if std::mem::replace(&mut self.rounds.checked_against, in_doubt) != in_doubt {
+            // A tick may have passed the line, and a write would make a doubtful value sure. Their
+            // clients send them again, and they are checked anew.
+            for (_, request) in std::mem::take(&mut self.rounds.line) {
+                self.end_request(request.id, Err(Refusal::Overloaded));
+            }
+        }
         if self.is_round_due() {
             self.open_span_if_due();
             let (requests, shed) = self.rounds.begin(self.log_end().index, self.now);
             self.append(requests);
             shed.into_iter().for_each(|id| self.end_request(id, Err(Refusal::Shed)));
         }
+    }
+
+    /// Whether a flush is due that will leave values in doubt, and the last version that is.
+    fn values_in_doubt(&mut self) -> (bool, u64) {
+        let is_due = self.state.summary.flush_doubt != Default::default()
+            && self.state.summary.flush_ms <= self.log_time_ms();
+        (is_due, self.state.summary.doubtful_cas_max)
     }
 
     /// A round goes when the last is committed, or flushed here: so the disk does not idle while

@@ -255,15 +255,19 @@ fn a_replica_that_missed_the_last_terms_still_helps_to_count_an_outage() {
 
 /// Starts on disks that have no dates, as those of format 11, after a flush has fallen due.
 fn undated_trial() -> Trial {
+    undated_trial_of(4)
+}
+
+fn undated_trial_of(flush_delay_s: u32) -> Trial {
     let mut trial = Trial::new(World::new(1, 3));
     trial.world.servers.iter_mut().for_each(|server| server.tells_clocks = false);
     trial.suffer(Outage::Kill, 0);
     trial.save(None);
     trial.save(Some(3 * SECOND));
-    trial.flush(4 * SECOND);
+    trial.flush(flush_delay_s * SECOND);
     trial.world.servers.iter_mut().for_each(|server| server.tells_clocks = true);
     trial.may_be_late = true;
-    trial.suffer(Outage::Kill, 6_000);
+    trial.suffer(Outage::Kill, 1_000 * u64::from(flush_delay_s + 2));
     trial
 }
 
@@ -349,6 +353,39 @@ fn a_value_that_a_flush_leaves_in_doubt_fails_reads_and_counts_until_it_is_set_o
     }
     assert_eq!(send(&mut world, &[Write::set("k2", ""), Write::delete("k3")]), [true; 2]);
     assert_eq!(["k2", "k3"].map(|it| reads(&world, it)), [[Some(true); 3], [Some(false); 3]]);
+}
+
+#[test]
+fn no_write_that_waits_in_line_as_a_flush_comes_makes_a_doubtful_value_sure() {
+    let doubted_trial = || {
+        // A span lasts for ten seconds at least.
+        let mut trial = undated_trial_of(12);
+        trial.save(None);
+        trial.world.run_ms(10_000);
+        trial
+    };
+    let is_flushed = |world: &World| !is_read(world, 0, "k0");
+    let mut trial = doubted_trial();
+    trial.world.run_until("the flush comes", is_flushed);
+    let flush_at = trial.world.now;
+    for early_ms in (0..100).step_by(10) {
+        let mut trial = doubted_trial();
+        trial.world.run_ms((flush_at - trial.world.now).as_millis() as u64 - early_ms);
+        // The second write waits for the flush of the first.
+        let slow = Duration::from_millis(30);
+        trial.world.servers.iter_mut().for_each(|server| server.flush_time = Some(slow));
+        let append = Write::new("k2", Change::Append(b"x".into()));
+        for (client, write) in (2..).zip([Write::set("a", vec![0; 50_000]), append]) {
+            trial.send(WriteRequest { client, ..trial.request(write) });
+            trial.world.run_ms(1);
+        }
+        // The entry that ends a span passes the line.
+        let leader = trial.leader().unwrap();
+        let leader = trial.world.replica(leader);
+        leader.doubt_span(leader.view().unwrap().seen().span());
+        trial.world.run_ms(1_000);
+        assert!(is_flushed(&trial.world) && !is_read(&trial.world, 0, "k2"), "{early_ms} ms early");
+    }
 }
 
 #[test]
