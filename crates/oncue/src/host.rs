@@ -182,7 +182,7 @@ impl Binding {
     /// Starts the cores.
     pub fn start(self) -> Result<Host, Error> {
         let Self { mut host, services, pollers, attachments } = self;
-        let addresses = Arc::new(ArcSwap::from_pointee(host.tenure.0.clone()));
+        let addresses = Arc::new(ArcSwap::from_pointee(host.tenure.spelled_out()));
         let names = Vec::from_iter(services.iter().map(Service::name));
         host.streams = services.iter().filter_map(Service::streams).collect();
         host.batched_calls = services.iter().flat_map(Service::batch_tallies).collect();
@@ -190,8 +190,13 @@ impl Binding {
         let mut hosted: Vec<_> = services.into_iter().map(hosted).collect::<Result<_, _>>()?;
         if let Some(config) = &attachments {
             let (cores, dialer) = (&host.runtime.config().cores, Arc::clone(host.runtime.dialer()));
-            let door =
-                Door::open(config, host.tenure.0.clone(), cores, dialer, host.client.resolver())?;
+            let door = Door::open(
+                config,
+                host.tenure.spelled_out(),
+                cores,
+                dialer,
+                host.client.resolver(),
+            )?;
             hosted.extend(host.door.insert(door).services());
         }
         host.runtime.start(hosted, pollers)?;

@@ -3,7 +3,7 @@
 //! A caller knows a host only by its address, and addresses are used again. So the host decides.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,11 +11,16 @@ use std::sync::{Arc, LazyLock, Once, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use nix::ifaddrs::getifaddrs;
+use nix::sys::socket::SockaddrStorage;
 
 use crate::{Buffer, Time};
 
 /// A host may well be called between its start and its announcement.
 const WARN_AFTER: Duration = Duration::from_secs(10);
+
+/// A call may be compared with each address of its host, and a machine can have thousands.
+const INTERFACES_MAX: usize = 64;
 
 /// The error of a write that has outlasted its shard.
 pub(crate) const MOVED: &str = "the write has run at a host that no longer has its shard, since \
@@ -101,13 +106,16 @@ impl Addressee {
         Self { host, name: hash(name), services: services.iter().map(|it| hash(it)).collect() }
     }
 
-    pub(crate) fn addresses(&self) -> Arc<Vec<SocketAddr>> {
-        self.host.load_full()
+    /// Those that its host was given, or just the first if that stands for many.
+    pub(crate) fn addresses(&self) -> Vec<SocketAddr> {
+        let all = self.host.load();
+        let is_anywhere = all.first().is_some_and(|it| it.ip().is_unspecified());
+        all[..if is_anywhere { 1 } else { all.len() }].to_vec()
     }
 
     pub(crate) fn serves(&self, part: Part) -> bool {
         let (entries, host) = (ENTRIES.load(), self.host.load());
-        let announced = || entries.iter().filter(|it| it.is_at(&host));
+        let announced = || entries.iter().filter(|it| it.is_at(&host) && !it.is_of_twin(&host));
         let mut under_its_name = announced().filter(|it| it.name == part.name).peekable();
         if under_its_name.peek().is_some() {
             return under_its_name.any(|it| it.covers(part));
@@ -179,6 +187,13 @@ impl Entry {
         })
     }
 
+    /// Hosts in different network namespaces can both listen on every address and the same port.
+    fn is_of_twin(&self, addresses: &[SocketAddr]) -> bool {
+        !addresses.contains(&self.address)
+            && !self.address.ip().is_unspecified()
+            && ATTACHED.load().iter().any(|it| it.host.load().contains(&self.address))
+    }
+
     fn is_of_attached(&self) -> bool {
         ATTACHED.load().iter().any(|it| it.name == self.name && self.is_at(&it.host.load()))
     }
@@ -234,6 +249,22 @@ impl Drop for Serving {
 /// that the next at its address starts anew.
 pub(crate) struct Tenure(pub(crate) Vec<SocketAddr>);
 
+impl Tenure {
+    /// Its addresses, and then those for which an unspecified one stands at present.
+    pub(crate) fn spelled_out(&self) -> Vec<SocketAddr> {
+        let own = self.0[0];
+        let ip_of = |address: SockaddrStorage| {
+            let v4 = address.as_sockaddr_in().map(|it| IpAddr::from(it.ip()));
+            v4.or(address.as_sockaddr_in6().map(|it| it.ip().into()))
+        };
+        // Without them it is only not told from a twin.
+        let interfaces = own.ip().is_unspecified().then(|| getifaddrs().ok()).flatten();
+        let ips = interfaces.into_iter().flatten().filter_map(|it| ip_of(it.address?));
+        let more = ips.take(INTERFACES_MAX).map(|ip| SocketAddr::new(ip, own.port()));
+        self.0.iter().copied().chain(more).collect()
+    }
+}
+
 impl Drop for Tenure {
     fn drop(&mut self) {
         change(|entries| entries.retain(|it| !it.is_at(&self.0)));
@@ -250,4 +281,25 @@ fn change(edit: impl Fn(&mut Vec<Entry>)) {
 
 fn hash(name: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(name.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_hosts_on_every_address_and_one_port_each_answer_for_their_own_shards() {
+        let everywhere = SocketAddr::from(([0; 4], 9));
+        assert!(Tenure(vec![everywhere]).spelled_out().contains(&([127, 0, 0, 1], 9).into()));
+        let twins = [0, 1].map(|number| {
+            let address = SocketAddr::from(([192, 0, 2, number], 9));
+            let host = Arc::new(ArcSwap::from_pointee(vec![everywhere, address]));
+            note_attached(Path::new(&number.to_string()), "twin", &host);
+            let serving = Serving::new(address, "twin", 2, [number.into()].into());
+            (Addressee::new(host, "twin", &["twin"]), serving)
+        });
+        let served =
+            twins.each_ref().map(|it| [0, 1].map(|n| it.0.serves(Part::new("twin", 2, n))));
+        assert_eq!(served, [[true, false], [false, true]]);
+    }
 }
