@@ -63,9 +63,9 @@ A view already fails the read of a value that is overdue while its log is stuck,
 That refusal was `Invalid` at first. With a gateway of `0d5881fc`, a `noreply` count then held up its key for a minute, and the cure with it. It is now that of a full disk, behind which a `delete` or a flush replaces the waiting write. A `set` still waits.
 
 - A `delete` must run, since it is a cure, and replies as if the value was there.
-- A write that a leader took just before the flush can wait in its line until just after. It then acts on the spared value.
+- A write that a leader took just before the flush can wait in its line until just after. It then acted on the spared value, until [a later fix](bugs/a-backup-launders-doubtful-values.md).
 - Until the flush comes, every value is read. So a flush can be late, as any expiry can after such an outage.
-- A backup has no place for a mark, and keeps the values, since to drop them could lose saved writes.
+- A backup had no place for a mark, and kept the values, since to drop them could lose saved writes. The same fix gave it one.
 
 The combined search's first check of this failed in 14 of 400 seeds with no outage at all. A waiting flush is reported as saved when a later one replaces it, even if that one is then given up. Three more in 6,000 had a replacement that was still waiting. The check now takes no such flush as evidence.
 With the fix taken out, that check failed in at most one of 400 seeds, since random strikes seldom leave a flush in doubt. So each run of a flushed cache now ends with a power cut that no clock measures, and 26 of 100 seeds fail without the fix.

@@ -11,4 +11,7 @@
 **Test.** `a_process_that_is_attached_to_two_hosts_answers_at_each_for_its_own_shards`.
 
 **Cost.** The protocol for attaching changes, in its unreleased version 6. An attached service must announce its host's true address, even with a file. Two hosts that listen on every address and the same port,
-each in a network namespace of its own, are still not told apart.
+each in a network namespace of its own, were not told apart by that.
+
+**A second fix.** Such a host now also tells the addresses of its interfaces, up to 64, as they are at its start. An announcement of an address that another attached host has, and this one lacks, is not this one's. An ID for each host would not do, since an announcement names only an address.
+The test is `two_hosts_on_every_address_and_one_port_each_answer_for_their_own_shards`. An address that neither host had at its start still counts for both.

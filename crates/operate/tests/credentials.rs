@@ -174,10 +174,19 @@ fn a_stream_needs_its_methods_access_for_as_long_as_it_lasts() {
         assert_eq!(STREAMS.map(|method| next(&mut open(&caller, method).1)), expected);
     }
     let web = authority.start("web");
-    let (_sender, mut names) = open(&web, STREAMS[1]);
-    assert_eq!(next(&mut names), "web");
+    let [mut watch, mut upload] = [0, 1].map(|index| open(&web, STREAMS[index]));
+    assert_eq!([next(&mut watch.1), next(&mut upload.1)], ["web"; 2]);
     authority.issue(&POLICY.replace(r#"["leaf"], write = ["web"]"#, r#"["web"]"#)).unwrap();
-    assert_eq!(next(&mut names), "-");
+    // A denial would say that it has not run.
+    assert_eq!(block_on(upload.1.recv()), Err(StreamError::Lost(oncue::Loss::Revoked)));
+    authority
+        .issue(
+            &POLICY
+                .replace(r#"["leaf"], write = ["web"]"#, r#"["leaf"]"#)
+                .replace(r#"["ads"]"#, r#"["web"]"#),
+        )
+        .unwrap();
+    assert_eq!(next(&mut watch.1), "-");
 }
 
 #[test]
