@@ -68,7 +68,8 @@ pub(crate) fn run_order(input: &[u8]) {
     for cache in caches.iter().filter(|it| it.shards > 0) {
         assert_eq!(scans.values().filter(|it| it.0.cache == cache.name).count(), cache.shards);
     }
-    for (scan, (_, checked)) in scans {
+    for (scan, (origin, checked)) in scans {
+        assert!(origin.shard < origin.shards);
         let written = frames.iter().filter(|it| matches!(it, Frame::Keys(of, _) if *of == scan));
         assert_eq!(written.count(), checked, "keys of another scan would be restored");
     }

@@ -11,7 +11,9 @@ pub(crate) const REFUSAL: &str = "the method is a native one, which gRPC cannot 
 
 const END: u8 = 0;
 const LITERAL: u8 = 1;
-/// The last of the fields that take one byte. After the headers it says that the request is whole.
+/// The fields that take one byte.
+const FIRST_COMMON: u8 = 2;
+/// The last of those. After the headers it says that the request is whole.
 const WHOLE: u8 = 4;
 
 /// The answer of the native `method`, if `request` is a gRPC request for it.
@@ -31,7 +33,7 @@ fn has_headers(mut rest: &[u8]) -> Option<bool> {
         match *rest.split_off_first()? {
             END => break,
             LITERAL => _ = (take_text(&mut rest)?, take_text(&mut rest)?),
-            ..=WHOLE => {}
+            FIRST_COMMON..=WHOLE => {}
             _ => return None,
         }
     }

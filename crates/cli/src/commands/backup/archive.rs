@@ -68,11 +68,13 @@ impl<Output: Write> Writer<Output> {
     }
 }
 
-/// Whether it begins as a backup does, or is empty.
+/// Whether it has the first line of a backup of any release, or is empty.
 pub(super) fn is_backup(input: impl Read) -> io::Result<bool> {
     let mut start = Vec::new();
-    input.take(b"oncue backup".len() as u64).read_to_end(&mut start)?;
-    Ok(FIRST_LINE.starts_with(&start))
+    input.take(2 * FIRST_LINE.len() as u64).read_to_end(&mut start)?;
+    let rest = start.strip_prefix(b"oncue backup ").unwrap_or_default();
+    let digits = rest.iter().take_while(|it| it.is_ascii_digit()).count();
+    Ok(start.is_empty() || digits > 0 && rest.get(digits) == Some(&b'\n'))
 }
 
 /// Gives `take` each frame before the end. It fails at the first sign of damage.
@@ -104,6 +106,13 @@ pub(super) fn read(mut input: impl Read, mut take: impl FnMut(Frame) -> Result<(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_text_that_begins_with_the_same_words_is_no_backup() {
+        let is = |text: &str| is_backup(text.as_bytes()).unwrap();
+        assert!(["", "oncue backup 1\n", "oncue backup 12\n\0"].into_iter().all(is));
+        assert!(!["on", "oncue backup\n", "oncue backup 1.bak --map m\n"].into_iter().any(is));
+    }
 
     #[test]
     fn every_cut_and_every_changed_bit_is_noticed() {
