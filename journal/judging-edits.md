@@ -18,7 +18,9 @@ A recorder that has not caught up, but hears enough servers to do so, counts whe
 |---|---|---|
 | Where a waiting heir and the panel's stamp are kept | In `addenda`, which a file has in comments | The design had two optional fields in format 13. But 0.2.0 refuses an unknown field in a file, `last.toml` included, so no server could have gone back. A later format would leave a cluster without these rules until it is raised. |
 | What a recorder reports | Only troubles that have lasted 4 or 12 s | Whether it would give a warrant now is false for a second or two after every start, and the status would flicker. |
-| Who finishes a replacement where no steward can, as with copies of a map file or stewards of 0.2.0 | The command, at once, as before, but judged | Waiting would never end. A command that acts as a steward would have to keep running. |
+| Who finishes a change where each server has its own copy of the map | A repeat of the command, which takes the steward's step | At first the command made a recorder count at once, there and when no steward answered. A power cut before it had run then stopped every shard. |
+| What a command does beside a steward of 0.2.0 | All at once, as before, but judged | That steward would forget the heir, and try to fill the recorder. |
+| When an heir that records is fit | Once it has saved a record of every shard | At first, once it had caught up. A model that wrote none of the code slowed its disk and cut the power, and every shard stopped. |
 | Whether `add --recorder` waits | Only if the recorder answers | Scripts start the recorder after the command, and would hang. |
 | Whether an heir is filled while it waits | No | It would take other servers' replicas first, and then the old one's too. |
 
@@ -38,4 +40,4 @@ Seed 13640 was the search's own mistake. It counted as serving a shard whose rec
 - All of a step's new moves wait if one of them would stop a shard. That lasts until another recorder of that shard is sound.
 - A move that is recorded can change the stewards too, and is not judged, since the shard has already made it.
 - A survey is of one moment, and servers read a map at different times.
-- 0.2.0 drops the `addenda` when it changes the map, which leaves a waiting replacement as a plain `add`. Its stewards cannot finish a recorder that is `filling`.
+- 0.2.0 drops the `addenda` when it changes the map, which leaves a waiting replacement as a plain `add`. Its stewards move nothing while a recorder is `filling`, so that must be started or removed before a cluster goes back.

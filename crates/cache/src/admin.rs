@@ -170,6 +170,8 @@ pub struct Recording {
     pub unheard: Vec<u32>,
     /// The ids of the shards on which it has caught up, in order, unless it has on all.
     pub sure_only_of: Option<Vec<u64>>,
+    /// Its disk has yet to get a record of each shard, so a power cut would leave it none.
+    pub lacks_records: bool,
 }
 
 impl Recording {

@@ -406,7 +406,7 @@ fn a_change_that_is_undone_meanwhile_fails_and_one_that_is_done_may_be_repeated(
     let (own, new) = (format!("s0={}", cluster.nodes.servers[0].udp), entry(&cluster, 3));
     for (command, state, undoing) in [
         (format!("add {new}"), "filling", "remove s3".to_string()),
-        (format!("replace s0 {new}"), "replaced_by", format!("add {own} --no-wait")),
+        (format!("replace s0 {new}"), "[heirs]", format!("add {own} --no-wait")),
         ("drain s0".into(), "draining", format!("add {own} --no-wait")),
     ] {
         let words = ["cluster", "--map", &cluster.map];

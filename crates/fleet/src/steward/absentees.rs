@@ -14,8 +14,7 @@ pub fn absent_servers(map: &ShardMap, survey: &Survey) -> Option<String> {
     let counts = map.replica_counts();
     let is_awaited = |&(index, server): &(usize, &ServerEntry)| {
         let holds_one_up = counts[index] > 0 && !server.is_written_off;
-        !survey.hears(&server.name)
-            && (server.state.takes_shards() || map.counts(index) || holds_one_up)
+        !survey.hears(&server.name) && (!server.is_released() || holds_one_up)
     };
     let absent = map.servers.iter().enumerate().filter(is_awaited);
     let names = Vec::from_iter(absent.map(|(_, server)| server.name.as_str()));

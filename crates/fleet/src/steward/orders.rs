@@ -3,8 +3,8 @@
 use oncue_cache::{ServerEntry, ServerState, ShardMap};
 
 use super::outlook::{self, Verdict};
+use super::succession;
 use super::survey::Survey;
-use super::{sharing, succession};
 use crate::{Error, edits, invalid};
 
 /// A command that changes which servers a cluster counts on.
@@ -71,7 +71,7 @@ impl Order {
     }
 
     fn edit(&self, map: &mut ShardMap, survey: &Survey) -> Result<(), Error> {
-        let will_be_finished = can_stewards_finish(map, survey);
+        let can_wait = !has_old_steward(map, survey);
         let newcomers = match self {
             Self::Add(servers) => {
                 servers.iter().try_for_each(|it| edits::add(map, it))?;
@@ -81,7 +81,7 @@ impl Order {
                 let has_duties = map.unreleased().any(|it| it.name == *old) && !survey.misses(old);
                 let is_at_work =
                     map.counted().any(|it| it.name == new.name) && survey.hears(&new.name);
-                match has_duties && !is_at_work && will_be_finished {
+                match has_duties && !is_at_work && can_wait {
                     true => edits::name_heir(map, old, new)?,
                     false => edits::replace(map, old, new)?,
                 }
@@ -94,23 +94,22 @@ impl Order {
                 return Ok(());
             }
         };
-        // Nobody else would ever have such a recorder count.
-        for server in newcomers.iter().filter(|_| !will_be_finished) {
+        for server in newcomers.iter().filter(|_| !can_wait) {
             let index = map.server_index(&server.name)?;
             if map.servers[index].recorder_only {
                 map.set_state(index, ServerState::Active);
             }
         }
+        // Where each server has its own copy of the map, only a repeat of the command can do this.
+        succession::advance(map, survey, &mut Vec::new());
         Ok(())
     }
 }
 
-/// Those of release 0.2.0 cannot, and neither can any that has its own copy of the map.
-fn can_stewards_finish(map: &ShardMap, survey: &Survey) -> bool {
-    let stewards = map.stewards().into_iter().map(|it| &map.servers[it].name);
-    let are_new =
-        stewards.filter(|it| survey.hears(it)).map(|it| survey.recordings.contains_key(it));
-    are_new.min() == Some(true) && sharing::do_any_share(map, survey)
+/// One of release 0.2.0 forgets a waiting heir, and is stuck on a recorder that is `filling`.
+fn has_old_steward(map: &ShardMap, survey: &Survey) -> bool {
+    let mut stewards = map.stewards().into_iter().map(|it| &map.servers[it].name);
+    stewards.any(|it| survey.hears(it) && !survey.recordings.contains_key(it))
 }
 
 /// What the cluster gives up. Its failure domains are judged as they will be once all have started.

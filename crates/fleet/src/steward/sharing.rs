@@ -1,7 +1,6 @@
 //! Whether the servers read one file. A steward that asked for moves in a copy of its own would
 //! make a map that nobody else has.
 
-use itertools::Itertools;
 use oncue_cache::{MapSeen, ServerState, ShardMap};
 
 use super::survey::Survey;
@@ -15,13 +14,6 @@ pub(super) fn is_shared(map: &ShardMap, survey: &Survey, own: MapSeen) -> bool {
     let sharers = survey.maps.values().filter(|it| it.file == own.file).count();
     let is_most = 2 * sharers > survey.maps.len() && sharers >= map.servers.len().min(2);
     map.etcd.is_some() || survey.maps.is_empty() || is_most
-}
-
-/// Whether any two servers read the same map. Unlike most, they do so even just after a change.
-pub(super) fn do_any_share(map: &ShardMap, survey: &Survey) -> bool {
-    map.etcd.is_some()
-        || !survey.maps.values().map(|it| it.file).all_unique()
-        || survey.maps.len() < 2
 }
 
 /// A line for an operator, if a server is to be filled or emptied, and no steward can begin.

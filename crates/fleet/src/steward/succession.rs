@@ -62,7 +62,7 @@ pub(super) fn once_finished(map: &ShardMap) -> ShardMap {
 fn hand_over(map: &mut ShardMap, survey: &Survey, old: &str) -> Result<(), String> {
     let heir = map.servers.iter().find(|it| map.addenda.heirs.get(old) == Some(&it.name));
     let heir = heir.cloned().ok_or("that is not in the map")?;
-    check_heard(survey, &heir)?;
+    check_fit(map, survey, &heir)?;
     if !survey.hears(old) {
         return Err(format!(
             "{old} does not answer, so start it, or run `oncue cluster replace` again if it is \
@@ -82,11 +82,20 @@ fn new_recorders(map: &ShardMap) -> Vec<usize> {
 }
 
 fn take_up(map: &mut ShardMap, survey: &Survey, index: usize) -> Result<(), String> {
-    check_heard(survey, &map.servers[index])?;
+    check_fit(map, survey, &map.servers[index])?;
     outlook::activate(map, survey, index)
 }
 
-fn check_heard(survey: &Survey, ServerEntry { name, .. }: &ServerEntry) -> Result<(), String> {
-    let silence = || format!("no answer from {name}; start it with `oncue serve`");
-    survey.hears(name).then_some(()).ok_or_else(silence)
+/// A power cut would stop the shards whose only recorder has saved nothing.
+fn check_fit(map: &ShardMap, survey: &Survey, server: &ServerEntry) -> Result<(), String> {
+    let name = &server.name;
+    if !survey.hears(name) {
+        return Err(format!("no answer from {name}; start it with `oncue serve`"));
+    }
+    let is_needed = (map.has_recorder_quorum() || server.recorder_only)
+        && map.recorders().into_iter().any(|it| map.servers[it].name == *name);
+    match is_needed && survey.recordings.get(name).is_some_and(|it| it.lacks_records) {
+        true => Err(format!("{name} has yet to save a record of every shard")),
+        false => Ok(()),
+    }
 }

@@ -85,7 +85,8 @@ fn describe(
             if map.servers[index].recorder_only && !is_running(map) =>
         {
             Stage::Done(format!(
-                "{server} is a recorder; start it now, and it counts once it has caught up"
+                "{server} is a recorder; start it now, and it counts once it has caught up. If each \
+                 server has its own copy of the map, run this again then"
             ))
         }
         (Goal::Added, ServerState::Active) if map.servers[index].recorder_only => Stage::Done(

@@ -80,14 +80,36 @@ fn a_command_that_is_denied_the_servers_health_changes_nothing() {
 }
 
 #[test]
-fn a_recorder_counts_at_once_where_no_steward_could_take_it_up() {
-    for are_stewards_new in [false, true] {
-        let mut fleet = Fleet::new(3, 99);
-        let survey = if are_stewards_new { fleet.full_survey() } else { fleet.survey() };
-        Order::Add(vec![recorder(3)]).carry_out(&mut fleet.map, &survey).unwrap();
-        assert_eq!(fleet.map.has_recorder_quorum(), !are_stewards_new);
-        fleet.run(2);
-        assert!(fleet.map.has_recorder_quorum() && fleet.held_by("s3") == 0);
+fn a_new_recorder_counts_once_it_has_saved_unless_a_steward_cannot_wait() {
+    let (fleet, add) = (&mut Fleet::new(3, 99), Order::Add(vec![recorder(3)]));
+    for (survey, counts) in [(fleet.survey(), true), (Survey::default(), false)] {
+        let mut map = fleet.map.clone();
+        add.carry_out(&mut map, &survey).unwrap();
+        assert_eq!(map.has_recorder_quorum(), counts);
+    }
+    fleet.order(add.clone()).unwrap();
+    let mut survey = fleet.full_survey();
+    survey
+        .recordings
+        .insert("s3".into(), Recording { lacks_records: true, ..Recording::default() });
+    plan::step(&mut fleet.map, &survey, &fleet.ages);
+    assert!(waiting_newcomers(&fleet.map, &survey)[0].contains("s3 has yet to save"));
+    assert!(!fleet.map.has_recorder_quorum());
+    // A repeat of the command does what a steward would.
+    fleet.order(add).unwrap();
+    assert!(fleet.map.has_recorder_quorum());
+}
+
+#[test]
+fn a_recorder_stays_until_its_heir_has_saved() {
+    let mut fleet = Fleet::new(3, 99);
+    fleet.map.servers.push(recorder(3));
+    fleet.order(Order::Replace("s3".into(), server(4, 99))).unwrap();
+    for lacks_records in [true, false] {
+        let mut survey = fleet.full_survey();
+        survey.recordings.insert("s4".into(), Recording { lacks_records, ..Recording::default() });
+        plan::step(&mut fleet.map, &survey, &fleet.ages);
+        assert_eq!(fleet.map.server_index("s3").is_ok(), lacks_records);
     }
 }
 

@@ -4,7 +4,7 @@ use oncue_cache::ServerState;
 
 use super::{Fleet, REPAIR_SECONDS, server};
 use crate::edits;
-use crate::steward::shards_without_recorders;
+use crate::steward::{absent_servers, shards_without_recorders};
 
 impl Fleet {
     #[track_caller]
@@ -100,6 +100,8 @@ fn a_fourth_server_that_dies_as_it_is_filled_never_counts() {
     fleet.down.insert("s3".into());
     fleet.run_with_quorum(REPAIR_SECONDS + 60, false);
     assert_eq!((fleet.held_by("s3"), fleet.state("s3")), (0, &ServerState::Gone));
+    // A power cut still waits for it.
+    assert!(absent_servers(&fleet.map, &fleet.survey()).unwrap().starts_with("absent: s3;"));
 }
 
 #[test]

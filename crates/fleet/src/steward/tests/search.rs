@@ -142,6 +142,7 @@ impl Trial {
             let recording = Recording {
                 cannot_save: self.health.unsaving.contains(name),
                 unheard: Vec::new(),
+                lacks_records: false,
                 sure_only_of: Some(sure.collect()),
             };
             survey.recordings.insert(name.clone(), recording);
@@ -216,16 +217,11 @@ impl Trial {
         let after = &self.fleet.map;
         let is_warned = warnings.iter().any(|it| it.starts_with("three servers"));
         assert!(is_warned || after.has_recorder_quorum() >= before.has_recorder_quorum());
-        // Without a steward, a command does all at once.
-        if survey
-            .servers
-            .keys()
-            .all(|it| !before.stewards().contains(&before.server_index(it).unwrap()))
-        {
-            return;
-        }
         if !matches!(order, Order::Upgrade(_)) {
-            assert!(after.counted().count() <= before.counted().count(), "a newcomer counts");
+            let is_new = |it: &&ServerEntry| before.counted().all(|old| old.name != it.name);
+            let running = after.counted().filter(is_new).filter(|it| !is_down(&it.name)).count();
+            let most = before.counted().count() + running;
+            assert!(after.counted().count() <= most, "a silent newcomer counts");
         }
         if let Order::Replace(old, new) = order
             && is_down(&new.name)
