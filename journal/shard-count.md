@@ -66,4 +66,4 @@ Another model checked both arguments.
 
 - **An old host that cannot hear etcd answers a caller that cannot either.** To both, a switch looks like an outage of etcd. Calls must go on in that, and a change must end without a host whose lease has lapsed, so no rule avoids it.
 - **A host of one shard at an emptied etcd** hears just what the first host of a new service of one shard does, and so does a new caller. That service must work with no command. This is a proof only while every host that knows the count is away from etcd.
-  For the 3 s in which sound hosts return it is a trade-off: such a host could wait 4 s, as the command does, and every new service of one shard would start that much later. So that part stays [a known issue](bugs/an-emptied-etcd-passes-for-a-new-one.md).
+  For the 3 s in which sound hosts return it is a trade-off: such a host could wait 4 s, as the command does, and every new service of one shard would start that much later. It [now does](bugs/an-emptied-etcd-passes-for-a-new-one.md).

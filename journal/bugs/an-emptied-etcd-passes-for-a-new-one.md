@@ -21,4 +21,6 @@ A newcomer of one shard gets no wait at all. That is a choice: the wait would co
 
 **Cost.** A sharded service is first called 5 s after its first host ever has announced it, unless its caller has been waiting for 10 s. Each service's key is written once more.
 
-**What is open.** A newcomer with one shard needs no command, so it [still passes for a new service](../shard-count.md#what-is-left). `a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_back` is expected to fail.
+**The newcomer of one shard, since 0.2.0.** It needs no command, so it [passed for a new service](../shard-count.md#what-is-left) even in the 3 s that sound hosts take to return. Now it lists itself only after 3.9 s on one lease, unless etcd has a shard count or another host of one shard. Waiting at the host protects callers of earlier releases too, and a caller cannot tell a key's age. A host that restarts finds its own key for 20 s, and does not wait.
+
+`a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_back` was marked, and expected `find` itself to wait. It now checks that the newcomer gets no caller for 3 s, even after another has come and gone. The first host of each such service is listed 4 to 6 s later than before. Hosts that all stay cut off for longer are the case that no rule can tell from a new service.

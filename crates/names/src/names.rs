@@ -66,7 +66,8 @@ impl Names {
     }
 
     /// Tells callers that the host at `address` serves these shards, for as long as the result is
-    /// kept. It blocks for one try, and goes on trying if etcd is down.
+    /// kept. It blocks for one try, and goes on trying if etcd is down. In etcd, the first host of
+    /// a service of one shard is listed only 4 to 6 s later.
     ///
     /// The host declines calls for any other name or shard, so call this in the process that runs
     /// the service. A file and DNS are written by others, so there that is all that it does.

@@ -17,6 +17,9 @@ use super::watcher::{Listener, Subscription};
 use super::{LEASE_TIME, Lease, RETURN_TIME, Registry};
 use crate::{Error, Shards};
 
+/// One host that is listed is enough to show that a service is not new.
+const KEYS_SAMPLED: usize = 8;
+
 impl Registry {
     pub(crate) fn announce(
         &self,
@@ -37,6 +40,7 @@ impl Registry {
             written_at: Cell::default(),
             listed_since: Cell::new(Instant::now()),
             known: Cell::default(),
+            held_back: Cell::default(),
         });
         for (key, keeper) in keys.into_iter().zip([None, Some(self.keeper.clone())]) {
             let alarm = Alarm { doubt: Arc::downgrade(&doubt), keeper };
@@ -98,6 +102,8 @@ pub(super) struct Entry {
     /// All that it has heard. Until it first hears, it answers any caller of its own count, so that
     /// a host can restart while etcd is down.
     known: Cell<Record>,
+    /// While it [must wait](Self::must_wait): the process's lease, and when that wait began.
+    held_back: Cell<Option<(i64, Instant)>>,
 }
 
 impl Entry {
@@ -114,6 +120,7 @@ impl Entry {
         self.doubt.has_changed.load(SeqCst)
             || self.checked_on.get() != Some(lease)
             || self.known().next.is_some()
+            || self.held_back.get().is_some()
     }
 
     /// Has the host decline the callers that `record` has put out of date.
@@ -144,6 +151,9 @@ impl Entry {
     async fn try_check(&self, client: &Client, lease: i64, kin: &[&Self]) -> Result<bool, Status> {
         let own = client.get(Keys::one(&self.key)).await?.pairs.pop();
         let stored = self.exchange_record(client, kin).await?;
+        if self.must_wait(client, lease).await? {
+            return Ok(true);
+        }
         let written_at = self.written_at.get();
         if own.as_ref().is_none_or(|it| Some(it.mod_revision) != written_at) {
             self.listed_since.set(Instant::now());
@@ -177,6 +187,22 @@ impl Entry {
         Ok(true)
     }
 
+    /// Callers use a host of one shard with no command. So the first gives the hosts of a sharded
+    /// service time to bring their count back, in case etcd has lost it.
+    async fn must_wait(&self, client: &Client, lease: i64) -> Result<bool, Status> {
+        let mut is_first =
+            self.shards.count == 1 && self.written_at.get().is_none() && self.known().is_unset();
+        if is_first {
+            let pairs = client.get_first(KEYS_SAMPLED, Keys::under(&self.folder)).await?.pairs;
+            is_first = pairs.iter().filter_map(HostValue::of).all(|it| it.shards.count != 1);
+        }
+        // A lease that has been lost may have gone with the rest of etcd's data.
+        let wait = self.held_back.get().filter(|it| it.0 == lease);
+        let wait = wait.unwrap_or((lease, Instant::now()));
+        self.held_back.set(Some(wait).filter(|it| is_first && it.1.elapsed() < RETURN_TIME));
+        Ok(self.held_back.get().is_some())
+    }
+
     /// Leaves etcd and the process each knowing all that the other does.
     async fn exchange_record(&self, client: &Client, kin: &[&Self]) -> Result<Stored, Status> {
         loop {
@@ -195,6 +221,10 @@ impl Entry {
     /// host that leaves says instead that it serves nothing, and lets that run out. It says nothing
     /// over a later announcement of its address, which is on another process's lease.
     pub(super) async fn withdraw(&self, client: &Client, held: i64) -> Result<(), Status> {
+        if self.held_back.get().is_some() {
+            // Its key would let the next host pass without waiting.
+            return Ok(());
+        }
         let nothing = HostValue { shards: Shards::of(self.shards.count, []), acknowledged: None };
         let lease = client.grant_lease(None, LEASE_TIME).await?;
         let write = Step::put(&self.key, nothing.encode(), Some(lease));

@@ -166,19 +166,20 @@ fn a_newcomer_of_one_shard_has_new_callers_only_until_a_host_that_knows_the_coun
 }
 
 #[test]
-#[ignore = "known bug: an-emptied-etcd-passes-for-a-new-one"]
 fn a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_back() {
     let Some(etcd) = Etcd::start_and_wait() else { return };
     let (names, gate) = etcd.names_behind_gate();
     let (_old, cut) = (etcd.first_host(&names, 2), gate.lock());
     etcd.empty();
+    let (began_at, (_caller, client)) = (std::time::Instant::now(), caller());
+    // One that has come and gone must not clear the way for the next.
+    drop(announce_whole(&etcd.names(), 1));
     let _new = announce_whole(&etcd.names(), 1);
-    std::thread::scope(|scope| {
-        let count = scope.spawn(|| etcd.count_of_a_new_caller());
-        std::thread::sleep(std::time::Duration::from_secs(2));
-        drop(cut);
-        assert_eq!(count.join().unwrap(), 2);
-    });
+    let started = etcd.names().find("a", &client).unwrap();
+    wait_for_ports(&started, &[1]);
+    assert!(began_at.elapsed().as_secs() >= 3, "sound hosts may take that long to return");
+    drop(cut);
+    wait_for_ports(&started, &[2]);
 }
 
 #[test]
