@@ -80,6 +80,10 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             let (mut lossy, new): (Vec<_>, Vec<_>) = choices.partition(|choice| choice.is_lossy);
             // Servers answer at different moments, so one that was just begun can look like that.
             lossy.retain(|choice| !told.contains(&choice.replica.shard_id));
+            // A program may call this at every start, with whatever map it has then.
+            if !lossy.is_empty() || stages.iter().any(|it| !matches!(it.1, Stage::Founded)) {
+                source.check_not_set_back(survey.latest_version())?;
+            }
             let count = told.len();
             told.extend(lossy.iter().chain(&new).map(|choice| choice.replica.shard_id));
             if count == 0 && new.len() == stages.len() {

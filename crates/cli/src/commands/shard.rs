@@ -112,6 +112,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let survey = Survey::take_within(&host.client(), &map, timeout / 2);
             survey.check_allowed()?;
             let choice = epochs::choose(&map, &survey, (&cache, shard), &server)?;
+            source.check_not_set_back(survey.latest_version())?;
             set_aside::check(&host.client(), (&map, &survey), &[&choice.replica])?;
             trust(&source, &host.client(), choice, force)
         }

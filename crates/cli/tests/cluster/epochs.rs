@@ -497,6 +497,26 @@ fn three_empty_disks_deny_no_key_and_are_founded_again_only_by_force() {
 }
 
 #[test]
+fn no_epoch_is_begun_with_a_copy_of_the_map_that_a_server_has_left_behind() {
+    for (emptied, command) in
+        [(2, "shard trust default/0 --server s2 --force"), (3, "cluster found --force")]
+    {
+        let mut story = Story::begin("old");
+        let kept = fs::read(&story.cluster.map).unwrap();
+        printed(story.run("cache quota default --quota-mib 100"));
+        let version = ShardMap::load(Path::new(&story.cluster.map)).unwrap().version;
+        let saved = story.disk(2).path().join("last.toml");
+        wait_until("s2 has it", || ShardMap::load(&saved).is_ok_and(|it| it.version == version));
+        (0..emptied).for_each(|server| story.stop(server, SIGKILL));
+        (0..emptied).for_each(|server| story.reboot(server, Empty));
+        story.await_page(2, "disks");
+        fs::write(&story.cluster.map, &kept).unwrap();
+        story.await_refusal(command, "put back the latest `last.toml`");
+        assert_eq!(fs::read(&story.cluster.map).unwrap(), kept);
+    }
+}
+
+#[test]
 fn a_disk_from_before_the_cluster_was_begun_again_is_set_aside() {
     let mut story = Story::begin("old");
     (0..3).for_each(|server| story.stop(server, SIGKILL));
