@@ -72,6 +72,9 @@ pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, opens_with_a_whole_log, snapshots};
+/// For simulations, which play servers by the rules that ship.
+#[doc(hidden)]
+pub use server::rules;
 pub use server::{
     CopyStats, DiskStats, MapHook, ReadCopyStatus, ReadHook, ScrubStats, Server, ServerConfig,
     exit_on_panic,

@@ -182,8 +182,8 @@ pub fn choose(
     let (heard, silent) = members(map, survey, (cache, shard), roster);
     if let Some(witness) = silent_witnesses(map, survey).find(|name| !silent.contains(name)) {
         return decline(format!(
-            "may have moved to {witness}, or be served on its word, and {witness} is silent; start \
-             that, or if it is off for good, run `oncue cluster drain {witness} --no-wait`"
+            "may have moved to, or be served on the word of, {witness}, which is silent; start that, \
+             or if it is off for good, run `oncue cluster drain {witness} --no-wait`"
         ));
     }
     let Some(chosen) = heard.iter().find(|it| it.server == server) else {
@@ -694,7 +694,7 @@ mod tests {
             map.caches[0].moves.insert(0, entry);
             let mut survey = survey(&map, &[(1, 50); 4]);
             survey.servers.remove("s2");
-            map.servers[2].state = oncue_cache::ServerState::Gone;
+            map.servers[2].state = oncue_cache::ServerState::Draining;
             for server in ["s1", "s3"] {
                 let roster = &mut survey.servers.get_mut(server).unwrap()[0].roster;
                 (roster.version, roster.members[2]) = (1, map.wish(&map.caches[0], 0).unwrap().to);

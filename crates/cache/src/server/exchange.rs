@@ -171,7 +171,7 @@ pub(super) fn stranger() -> Failure {
 
 /// Whether an answer has no later epoch or roster of a shard than the question had. No map names
 /// the first epoch of an imported shard.
-pub(super) fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
+pub fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
     let known = Latest { epoch: asked.latest.epoch.max(Epoch::FIRST), ..asked.latest };
     let is_later = |it: Latest| it.epoch > known.epoch || it.roster.version > known.roster.version;
     !news.iter().any(|(id, record)| *id == shard_id && is_later(record.latest))

@@ -79,6 +79,7 @@ mod recorder;
 pub(crate) mod records;
 mod reservation;
 pub(crate) mod roll_call;
+pub mod rules;
 mod scans;
 mod scrub_stats;
 mod scrubber;

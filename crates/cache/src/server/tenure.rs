@@ -34,7 +34,7 @@ impl Tenure {
     }
 
     /// The version of the roster that it last recorded, if it has a handover under this panel.
-    pub(super) fn roster_of(&self, panel: Option<u64>, shard_id: u64) -> Option<u32> {
+    pub fn roster_of(&self, panel: Option<u64>, shard_id: u64) -> Option<u32> {
         self.rosters.get(&shard_id).copied().filter(|_| panel == Some(self.panel))
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue_cache::{CacheEntry, Epoch, NewEpoch, RosterEntry, ShardMap, Write, admin};
+use oncue_cache::{CacheEntry, Epoch, NewEpoch, RosterEntry, ServerState, ShardMap, Write, admin};
 use oncue_fleet::Terms;
 use oncue_testing::wait_until;
 
@@ -21,6 +21,23 @@ fn a_program_that_founds_at_every_start_does_not_take_empty_disks_for_a_new_stor
     cluster.start_stopped();
     assert!(cluster.found().unwrap_err().to_string().contains("were founded before"));
     assert!(block_on(cluster.session().get(b"key")).into_result().is_err());
+}
+
+#[test]
+fn a_forced_founding_waits_for_a_server_that_is_gone_until_it_is_drained() {
+    let mut cluster = Cluster::new(4, 1);
+    cluster.stop_all();
+    cluster.map.servers[3].state = ServerState::Gone;
+    for server in 0..3 {
+        cluster.empty(server);
+        cluster.try_start(server).unwrap();
+    }
+    let forced = Terms { force: true, ..Terms::default() };
+    let refusal = cluster.found_on(forced).unwrap_err().to_string();
+    assert!(refusal.contains("no answer from s3, on whose word"), "{refusal}");
+    cluster.map.servers[3].state = ServerState::Draining;
+    cluster.publish();
+    assert!(cluster.found_on(forced).unwrap().given_up.is_some());
 }
 
 /// Gives s0 its order for the first cache, as a founding does before it changes the map.

@@ -179,7 +179,7 @@ fn copies_of_a_second_shards_write(some: fn(&[ShardMap]) -> &[ShardMap]) -> usiz
 fn second_shard_set_aside(some: fn(&[ShardMap]) -> &[ShardMap]) -> Cluster {
     let (mut cluster, _) = cluster();
     let mut first_map = cluster.map.clone();
-    first_map.servers[3..].iter_mut().for_each(|server| server.state = ServerState::Gone);
+    first_map.servers[3..].iter_mut().for_each(|server| server.state = ServerState::Draining);
     let backups = [0, 1, 2].map(|server| cluster.folder(server).with_extension("old"));
     cluster.stop_all();
     for (server, backup) in backups.iter().enumerate() {
@@ -276,12 +276,12 @@ fn what_is_set_aside_is_deleted_only_once_every_replica_shows_that_it_has_it_all
 }
 
 #[test]
-fn a_power_cut_does_not_wait_for_a_server_of_other_shards_once_that_is_gone() {
+fn a_power_cut_does_not_wait_for_a_server_of_other_shards_once_that_is_drained() {
     let (mut cluster, session) = cluster();
     cluster.stop_all();
     (0..5).for_each(|server| cluster.try_start(server).unwrap());
     cluster.await_problem(0, "drain s5");
-    cluster.map.servers[5].state = ServerState::Gone;
+    cluster.map.servers[5].state = ServerState::Draining;
     cluster.publish();
     wait_until("the shard is back", || cluster.server(0).status().iter().all(|it| it.ready));
     read_and_write(&session);

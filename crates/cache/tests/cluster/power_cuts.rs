@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
+use oncue_cache::rules::{Records, Tenure};
 use oncue_cache::{MoveEntry, ReplicaStatus, ServerState, ShardMap, Write};
+use oncue_store::{HandedEpochs, decode};
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -67,6 +69,23 @@ fn servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent() {
 fn await_records(cluster: &Cluster) {
     await_complete_copies(cluster);
     await_records_of(cluster, cluster.map.recorders());
+    await_handovers(cluster);
+}
+
+/// Returns once each recorder has saved a handover of every shard that it records.
+fn await_handovers(cluster: &Cluster) {
+    let (map, cache) = (&cluster.map, &cluster.map.caches[0]);
+    for recorder in map.recorders() {
+        let shards = (0..cache.shards.len()).filter(|&it| !cache.shards[it].contains(&recorder));
+        wait_until("it has its handovers", || {
+            let bytes = fs::read(cluster.folder(recorder).join("records")).unwrap_or_default();
+            let tenure =
+                decode::<(Records, HandedEpochs, Option<Tenure>)>(&bytes).ok().and_then(|it| it.2);
+            let roster =
+                |shard| tenure.as_ref()?.roster_of(map.stamped_panel(), map.shard_id(cache, shard));
+            shards.clone().all(|shard| roster(shard).is_some())
+        });
+    }
 }
 
 fn await_records_of(cluster: &Cluster, recorders: Vec<usize>) {
@@ -306,6 +325,18 @@ fn a_power_cut_before_a_fourth_server_has_first_started_stops_no_shard() {
     cluster.map.servers[3].state = ServerState::Filling;
     cluster.start_stopped();
     await_whole_shards(&cluster, &[]);
+}
+
+#[test]
+fn a_power_cut_does_without_a_recorder_that_is_gone_once_another_has_had_a_handover() {
+    let mut cluster = Cluster::new(5, 1);
+    cluster.stop(3);
+    cluster.map.servers[3].state = ServerState::Gone;
+    cluster.publish();
+    await_handovers(&cluster);
+    cluster.stop_all();
+    start_all_but(&mut cluster, &[3]);
+    await_whole_shards(&cluster, &[3]);
 }
 
 #[test]

@@ -83,7 +83,6 @@ fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
 }
 
 #[test]
-#[ignore = "known bug: a-new-recorder-stops-a-shard-after-a-power-cut"]
 fn among_three_servers_a_dead_one_is_replaced_although_another_has_rebooted() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "1"]);

@@ -8,7 +8,7 @@ use crate::server::records::Recollection;
 use crate::{ServerEntry, ServerState, ShardMap};
 
 /// The most servers that one round calls, besides the stewards.
-pub(super) const CALLS_MAX: usize = 16;
+pub const CALLS_MAX: usize = 16;
 /// How many of its own recent maps a server recognizes in an answer.
 const DIGESTS_MAX: usize = 256;
 

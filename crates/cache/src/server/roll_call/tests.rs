@@ -65,6 +65,16 @@ impl Start {
         }
     }
 
+    /// s5 says that it has a handover of s0's shards, so no former recorder is waited for.
+    fn hand_over(&mut self) {
+        let count = self.map.servers.len();
+        let peers = [count - 2, count - 1, 0, 1, 2];
+        let tenure = handover(&self.map, &peers, self.map.stamped_panel());
+        if let Some(server) = self.map.servers.get(5) {
+            self.roll.hear_of_records(server.id(), Recollection { tenure, ..<_>::default() });
+        }
+    }
+
     fn shard_id(&self) -> u64 {
         self.map.shard_id(&self.map.caches[0], 0)
     }
@@ -75,17 +85,20 @@ impl Start {
     }
 }
 
-/// The tenure of s5, once these servers have reported on shard 0 with this panel.
+/// The tenure of s5, once these servers have reported on all their shards with this panel.
 fn handover(map: &ShardMap, servers: &[usize], panel: Option<u64>) -> Option<Tenure> {
     let (cache, mut tenure, mut handovers) = (&map.caches[0], None, Handovers::default());
-    let id = map.shard_id(cache, 0);
-    let asked = &[(id, ShardRecord::from(map.latest(cache, 0)))];
     Tenure::follow(&mut tenure, map.stamped_panel());
     handovers.follow(map, "s5", tenure.as_ref());
-    for &index in servers {
-        let entries = cache.shards[0].contains(&index).then_some(id).into_iter().collect();
-        let report = Report { server: map.servers[index].id(), asked, news: &[], entries, panel };
-        tenure.iter_mut().for_each(|it| handovers.hear(it, &report));
+    for (shard, members) in cache.shards.iter().enumerate() {
+        let id = map.shard_id(cache, shard);
+        let asked = &[(id, ShardRecord::from(map.latest(cache, shard)))];
+        for &index in servers {
+            let entries = members.contains(&index).then_some(id).into_iter().collect();
+            let server = map.servers[index].id();
+            let report = Report { server, asked, news: &[], entries, panel };
+            tenure.iter_mut().for_each(|it| handovers.hear(it, &report));
+        }
     }
     tenure
 }
@@ -99,6 +112,7 @@ fn a_start_does_without_a_tenth_of_the_servers_or_one_of_at_least_seven() {
     for (servers, absent_max) in [(4, 0), (5, 0), (6, 0), (7, 1), (19, 1), (20, 2), (1000, 100)] {
         let (mut start, all) = (Start::new(servers), usize::from(servers));
         let last = all - absent_max - 1;
+        start.hand_over();
         start.call(1..last, Some(true));
         start.call(last..all, None);
         assert!(!start.clears(0), "{servers} servers");
@@ -124,6 +138,7 @@ fn one_outsider_is_enough_only_for_members_that_have_all_stayed_up() {
 #[test]
 fn a_server_is_passed_over_only_once_it_was_called_and_has_had_five_seconds() {
     let mut start = Start::new(7);
+    start.hand_over();
     start.call(1..6, Some(true));
     assert!(!start.clears(0));
     start.call(6..7, None);
@@ -137,6 +152,7 @@ fn a_server_is_passed_over_only_once_it_was_called_and_has_had_five_seconds() {
 #[test]
 fn an_incomplete_copy_counts_as_an_absence_except_in_its_own_shards() {
     let mut start = Start::new(8);
+    start.hand_over();
     start.call(1..2, Some(true));
     start.call(2..3, Some(false));
     start.call(3..6, Some(true));
@@ -151,6 +167,7 @@ fn an_incomplete_copy_counts_as_an_absence_except_in_its_own_shards() {
 #[test]
 fn only_a_moving_shard_waits_for_its_newcomer_and_a_drain_ends_that() {
     let mut start = Start::new(8);
+    start.hand_over();
     let entry = MoveEntry { rank: 2, to: 6, is_called_off: false };
     start.edit(|map| _ = map.caches[0].moves.insert(0, entry));
     start.call(1..6, Some(true));
@@ -165,6 +182,7 @@ fn only_a_moving_shard_waits_for_its_newcomer_and_a_drain_ends_that() {
 fn no_recorder_is_passed_over() {
     for absent in 3..6 {
         let mut start = Start::new(100);
+        start.hand_over();
         start.call(1..absent, Some(true));
         start.call(absent..absent + 1, None);
         start.call(absent + 1..100, Some(true));
@@ -179,6 +197,7 @@ fn a_power_cut_does_without_a_tenth_only_from_twenty_servers_of_format_13() {
         let (mut start, all) = (Start::new(servers), usize::from(servers));
         start.edit(|map| map.format = Some(format));
         let last = all - absent_max - 1;
+        start.hand_over();
         start.call_after_reboots(1..last);
         start.call(last..all, None);
         assert!(!start.clears(0), "{servers} servers");
