@@ -69,7 +69,23 @@ fn hand_over(map: &mut ShardMap, survey: &Survey, old: &str) -> Result<(), Strin
              dead for good"
         ));
     }
+    check_nothing_awaits_records(map, survey)?;
     outlook::edit_if_harmless(map, survey, |map| edits::replace(map, old, &heir))
+}
+
+/// A shard without a leader may be on old disks, and the server that is to go may alone know that.
+fn check_nothing_awaits_records(map: &ShardMap, survey: &Survey) -> Result<(), String> {
+    let leaders = survey.leaders();
+    for cache in map.caches.iter().filter(|it| !it.is_volatile()) {
+        let is_stopped = |&shard: &usize| {
+            !leaders.contains_key(&(cache.name.as_str(), shard))
+                && !super::unfounded::is_unused(map, survey, (cache, shard))
+        };
+        if let Some(shard) = (0..cache.shards.len()).find(is_stopped) {
+            return Err(format!("{}/{shard} has no leader, and may need its records", cache.name));
+        }
+    }
+    Ok(())
 }
 
 fn new_recorders(map: &ShardMap) -> Vec<usize> {

@@ -60,6 +60,8 @@ pub(crate) struct Server {
     pub(crate) clock_offset: Duration,
     /// A start without a proof follows a reboot, which gives the monotonic clock a new origin.
     pub(crate) boot: u64,
+    /// How many processes it has had.
+    pub(crate) starts: u64,
     /// The wall clock is this far ahead of the world's.
     pub(crate) wall_offset: Duration,
     /// If not, its replica saves no dates.
@@ -108,6 +110,7 @@ impl Server {
             ledger: Ledger::default(),
             clock_offset,
             boot: 0,
+            starts: 0,
             // No two machines' wall clocks agree.
             wall_offset: Duration::from_secs(1_800_000_000 + 977 * rank as u64),
             tells_clocks: true,
@@ -149,6 +152,7 @@ impl Server {
     }
 
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
+        self.starts += 1;
         let boot = random.random_range(0..1 << 40);
         if !self.has_proof {
             (self.boot, self.clock_offset) = (boot, Duration::from_micros(boot));

@@ -7,6 +7,7 @@ use oncue_store::{Answer, Ending, NewEpoch, Replica, Roster, Status, Time};
 use rand::prelude::*;
 
 use crate::clients::Clients;
+use crate::combined::fleet::Fleet;
 use crate::copies::Copies;
 use crate::disk::Disk;
 use crate::network::{Network, Packet};
@@ -28,6 +29,8 @@ pub(crate) struct World {
     pub(crate) stewards: Vec<Steward>,
     /// With them, the replicas need warrants.
     pub(crate) recorders: Option<Recorders>,
+    /// The machines round the shard, with their maps, records and roll calls.
+    pub(crate) fleet: Option<Fleet>,
     /// The one in the map.
     pub(crate) roster: Roster,
     /// The share of crashes that end only the process, so that the next can prove its disk current.
@@ -80,6 +83,7 @@ impl World {
             rules: Some(Rules::default()),
             stewards: Vec::new(),
             recorders: None,
+            fleet: None,
             roster,
             proof_odds: 0.0,
             nonce,
@@ -182,6 +186,7 @@ impl World {
             }
             self.stewards.iter_mut().for_each(|it| it.step(&mut self.servers, self.now));
             self.recorders.iter_mut().for_each(|it| it.step(&mut self.servers, self.now));
+            self.fleet.iter_mut().for_each(|it| it.step(&mut self.servers, self.now));
             for index in 0..self.servers.len() {
                 self.servers[index].step(self.now, &mut self.network, &mut self.random);
                 self.rules.iter_mut().for_each(|rules| rules.check(&self.servers, index));

@@ -5,6 +5,7 @@
 
 mod callers;
 pub(crate) mod fencing;
+pub(crate) mod fleet;
 mod hot;
 mod plan;
 mod strikes;
@@ -82,6 +83,11 @@ impl Run {
 
     /// Ends the faults, demands progress, and has each kind of client check its record.
     fn finish(self) -> ([u64; 10], World) {
+        let (counts, world, _) = self.finish_with_mover();
+        (counts, world)
+    }
+
+    fn finish_with_mover(self) -> ([u64; 10], World, Mover) {
         let Self { plan, mut trial, mut striker, mut callers } = self;
         striker.heal(&mut trial.world);
         trial.world.copies.heal();
@@ -99,6 +105,6 @@ impl Run {
         let copied = trial.world.copies.reads;
         let counts =
             [appends, sets, hits, late, dropped, flushes, expired, shared, commands, copied];
-        (counts, trial.world)
+        (counts, trial.world, striker.mover)
     }
 }
