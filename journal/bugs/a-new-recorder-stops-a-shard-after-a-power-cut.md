@@ -1,24 +1,30 @@
-# A new recorder stops a shard after a power cut
+# A new recorder stopped a shard after a power cut
 
-This is open. It costs time, and no data.
+It cost time, and no data.
 
-**How it showed.** Among four servers, `cluster replace s3 s6` had just begun when all were stopped, copied and put back. The shard on s0, s1 and s2 stayed stopped, since its record was "lost on s6". No disk was lost, and s3 ran with its records.
-A plain power cut does the same, and so does one before s6 has first started. One that came 3 s after that start did not, nor did one among five servers.
-Among three servers it takes no power cut. If one dies and another reboots, `replace` leaves every shard stopped in the same way, until the heir is drained.
+**How it showed.** Among four servers, `cluster replace s3 s6` had just begun when the power failed. The shard on s0, s1 and s2 stayed stopped, since its record was "lost on s6". No disk was lost, and s3 ran with its records.
+Among three servers it took no power cut. If one died and another rebooted, `replace` left every shard stopped. And a fourth server that was killed just after its `add`, and rebooted with two of the three, stopped all twelve shards of an audit.
 
-**Who found it.** A model that tested the operator's tools, on real processes.
+**Who found it.** Models that wrote none of the code, on real processes.
 
-**Cause.** A server stops being a recorder as soon as the map says that it is replaced. Its heir has an empty folder, which [counts as a loss](an-empty-recorder-passes-for-a-new-one.md) until it has seen the shard running. Among four servers the shard has no other recorder, so it holds no recovery election. By the code, the same goes for a fourth server that is added to three.
+**Cause.** An empty folder [counts as a loss](an-empty-recorder-passes-for-a-new-one.md) until its server has seen the shard running, and a shard whose recorders have all lost their records holds no recovery election. A new server is a recorder at once.
 
-**What was weighed.** None of these was built.
+**Fix.** A recorder that is `filling`, or is an heir, stops no shard that is as well guarded as before it came. That is so if a former recorder answers with its record, or if the cluster still has the rules for three servers, which promise nothing of a recorder. Any other empty recorder among five servers or fewer now hurries its first rounds. It had saved new records 1.05 s after it found its folder empty, and now has after 0.10 to 0.12 s, in five runs each.
 
 | option | why not |
 |---|---|
-| Let the replaced server's record vouch. | It has not moved on since the change of the map. If the heir has recorded later writes and then loses its disk, old disks from in between would give old values, where today they stop. |
-| Let an heir's empty folder count as no loss. | A folder that was never used looks like one that was lost later in the replacement, so the same old disks would answer. |
-| Let the replaced server record until its heir has saved a record of each shard. | This looks sound, but is not small. A replaced server is often dead, so nobody may wait for it, and one that returns must know that its record is stale. It would also have to stay in the map until its heir has said so, which no message does. |
+| Let every empty folder count as no loss. | Old disks would serve wherever their recorder has lost its disk. |
+| Let a former recorder vouch beside any empty one. | A server that was drained months ago would vouch for ever. |
+| Let the third replica vouch if it has stayed up. | See below. |
+| Let it vouch if it has served since it heard of the loss. | That is sound, but covers no more than the hurried rounds do, and nothing after a power cut of all. |
 
-**What holds.** The status advises draining the heir, and adding it again. On real processes the shard then served 200 of 200 keys in the same epoch, after a power cut and after copies were put back.
-That advice was only for disks that "were not restored". It now also covers a whole cluster that was put back on purpose, as does the manual.
+**What is left.** A recorder that counts loses its disk, and two of the shard's machines reboot before it has recorded the shard again. If the shard has no other recorder, it still waits for an operator. No server can tell these apart:
 
-**Test.** `a_power_cut_while_its_only_recorder_is_replaced_stops_no_shard` and `among_three_servers_a_dead_one_is_replaced_although_another_has_rebooted` are expected to fail. `a_recorder_that_has_lost_its_disk_vouches_for_nothing_even_after_a_restart` follows the advice, and passes.
+1. s0, s1 and the recorder lose power at noon, and the recorder loses its disk. s2 runs on.
+2. s2 is cut off at noon, and the disks of s0 and s1 are copied. The pair saves writes on the recorder's lease. The three lose power, the copies are put back, and the recorder loses its disk.
+
+s2 has heard nobody since noon in both, and all the disks are the same. To go on in the first is to lose saved writes in the second. A dead recorder's heir that has never run is in the same place. No other model has checked this argument.
+
+**Tests.** `a_power_cut_while_its_only_recorder_is_replaced_stops_no_shard`, `a_power_cut_before_a_fourth_server_has_first_started_stops_no_shard`, `among_three_servers_a_dead_one_is_replaced_although_another_has_rebooted`, `a_new_recorder_stops_no_shard_that_is_as_well_guarded_as_before_it_came`, and [the search in a changing fleet](../handovers.md#the-search). No test has the hurried rounds, since they change only a time.
+
+**Cost.** A `filling` recorder that has recorded writes and then loses its disk passes for one that never ran. Two old disks can then serve what the former recorder allows, or among three servers whatever they have, where they used to stop.

@@ -81,7 +81,9 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             // Servers answer at different moments, so one that was just begun can look like that.
             lossy.retain(|choice| !told.contains(&choice.replica.shard_id));
             // A program may call this at every start, with whatever map it has then.
-            if !lossy.is_empty() || stages.iter().any(|it| !matches!(it.1, Stage::Founded)) {
+            let is_any_new = stages.iter().any(|it| !matches!(it.1, Stage::Founded));
+            let changes_map = if lossy.is_empty() { is_any_new } else { terms.force };
+            if changes_map {
                 source.check_not_set_back(survey.latest_version())?;
             }
             let count = told.len();
@@ -92,9 +94,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             if lossy.is_empty() {
                 failure = epochs::tell_shards(&map, client, &new).err().or(failure);
             } else {
-                if terms.force {
-                    check_witnesses(&map, &survey)?;
-                }
+                terms.force.then(|| check_witnesses(&map, &survey)).transpose()?;
                 let chosen = Vec::from_iter(lossy.iter().map(|choice| &choice.replica));
                 crate::set_aside::check(client, (&map, &survey), &chosen)?;
                 done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
@@ -126,17 +126,19 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
                 invalid(format!("these shards have not formed: {}; {advice}", some_of(&forming)))
             }));
         } else if is_late {
-            let next =
-                if told.is_empty() { ". Nothing was changed" } else { ", and run this again" };
-            return Err(invalid(format!(
-                "no answer from {}, or only for another map; start them with this map and this \
-                 secret{next}",
-                some_of(&awaited)
-            )));
+            return Err(no_answer(&awaited, !told.is_empty()));
         }
         (terms.on_wait)(&some_of(&[awaited, forming].concat()));
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+fn no_answer(awaited: &[String], has_begun: bool) -> Error {
+    let next = if has_begun { ", and run this again" } else { ". Nothing was changed" };
+    invalid(format!(
+        "no answer from {}, or only for another map; start them with this map and this secret{next}",
+        some_of(awaited)
+    ))
 }
 
 /// An empty folder counts as one that has lost its records. Were the servers not told otherwise, a

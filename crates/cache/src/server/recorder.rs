@@ -103,14 +103,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
                 }
             }
         }
-        if records != **shared.records.load() {
-            shared.records.store(Arc::new(records.clone()));
-        }
-        shared.vouching.lock().end_round(crate::now());
-        let charged = duty.iter().flat_map(|(_, shards)| shards);
-        if charged.map(|&(id, _)| records.has(id)).min() == Some(true) {
-            shared.has_lost_records.store(false, Ordering::Release);
-        }
+        end_round(shared, &records, &duty);
         if map.has_recorder_quorum() && !shared.roll_call.has_complete_copy() {
             let client = &client.with_timeout(shared.distances.stretch(CATCH_UP_TIME));
             catch_up_with_recorders(shared, client, &map, (&duty, &records));
@@ -119,6 +112,18 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             }
         }
         rest(shared, started_at + period);
+    }
+}
+
+/// Hands a round's records to the thread that saves them.
+fn end_round(shared: &Shared, records: &Records, duty: &[Charge]) {
+    if *records != **shared.records.load() {
+        shared.records.store(Arc::new(records.clone()));
+    }
+    shared.vouching.lock().end_round(crate::now());
+    let charged = duty.iter().flat_map(|(_, shards)| shards);
+    if charged.map(|&(id, _)| records.has(id)).min() == Some(true) {
+        shared.has_lost_records.store(false, Ordering::Release);
     }
 }
 

@@ -55,13 +55,9 @@ impl Fleet {
         Self { machines, hosts, home, is_home_cut_off: false, has_stand_ins: false, warrants: 0 }
     }
 
-    /// Changes the map as its home does. Returns whether that was allowed.
-    pub(super) fn edit(
-        &mut self,
-        change: impl FnOnce(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
-    ) -> bool {
-        let mut map = self.home.map.clone();
-        let is_made = change(&mut map).is_ok() && map.check().is_ok() && map != self.home.map;
+    /// Makes this the latest map, as its home would. Returns whether it is a sound change.
+    fn publish(&mut self, mut map: ShardMap) -> bool {
+        let is_made = map.check().is_ok() && map != self.home.map;
         if is_made {
             map.stamp_panel(&self.home.map);
             self.home = Version::new(map, self.home.shard);
@@ -112,6 +108,7 @@ impl Fleet {
             let recording = Recording {
                 cannot_save: machine.is_disk_full,
                 sure_only_of: (!is_complete).then(|| caught_up.collect()),
+                lacks_records: machine.folder.has_lost_records,
                 ..Recording::default()
             };
             survey.recordings.insert(name.clone(), recording);
@@ -211,7 +208,7 @@ impl Operator {
             if then.moves.is_empty() {
                 map.caches[0].moves.clear();
             }
-            fleet.edit(|it| Ok(it.clone_from(&map)));
+            fleet.publish(map);
             return;
         };
         if planned.rosters != then.rosters {
@@ -219,7 +216,7 @@ impl Operator {
             (0..world.servers.len()).for_each(|index| mover.record(world, index));
             return fleet.follow_mover(world, mover);
         }
-        fleet.edit(|it| Ok(it.clone_from(&map)));
+        fleet.publish(map.clone());
         match (then.moves.get(&0), planned.moves.get(&0)) {
             (None, Some(entry)) => {
                 let index = fleet.index_of(&map.servers[entry.to]);
@@ -257,7 +254,8 @@ impl Operator {
         };
         let shard = &Shard { servers: &mut world.servers, now: world.now };
         let survey = fleet.survey(shard, fleet.is_home_cut_off);
-        let is_made = fleet.edit(|map| order.carry_out(map, &survey).map(drop));
+        let mut map = fleet.home.map.clone();
+        let is_made = order.carry_out(&mut map, &survey).is_ok() && fleet.publish(map);
         self.edits += u64::from(is_made);
         if fleet.home.entry(&new.name).is_some() {
             fleet.machines.push(Machine::new(new, Rc::clone(&fleet.home)));
