@@ -213,12 +213,16 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
             (vouching.begin_save(), vouching.has_unsaved_epochs())
         };
         let records = shared.records.load_full();
-        if Arc::ptr_eq(&records, &saved) && !has_new_epochs {
-            shared.vouching.lock().end_save(save);
+        // A slow disk is never idle beside writes, so this follows a save too.
+        let end_loss = || {
             if !has_lost && shared.is_loss_noted.load(Ordering::Acquire) {
                 disk.forget_loss_of_records();
                 shared.is_loss_noted.store(false, Ordering::Release);
             }
+        };
+        if Arc::ptr_eq(&records, &saved) && !has_new_epochs {
+            shared.vouching.lock().end_save(save);
+            end_loss();
             continue;
         }
         let result =
@@ -229,6 +233,7 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
         match result {
             Ok(bytes) => {
                 shared.vouching.lock().end_save(save);
+                end_loss();
                 (saved, has_failed) = (records, false);
                 let share = Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_SECOND);
                 pause = share.min(RECORDS_REST_MAX);
