@@ -18,6 +18,7 @@ A recorder that has not caught up, but hears enough servers to do so, counts whe
 |---|---|---|
 | Where a waiting heir and the panel's stamp are kept | In `addenda`, which a file has in comments | The design had two optional fields in format 13. But 0.2.0 refuses an unknown field in a file, `last.toml` included, so no server could have gone back. A later format would leave a cluster without these rules until it is raised. |
 | What a recorder reports | Only troubles that have lasted 4 or 12 s | Whether it would give a warrant now is false for a second or two after every start, and the status would flicker. |
+| What a recorder that is `filling` must report | That it has saved a recent answer of each sound replica | At first it only had to report no trouble. An heir whose firewall let just the old server through took over within its first 4 s, and a pair lost its lease. |
 | Who finishes a change where each server has its own copy of the map | A repeat of the command, which takes the steward's step | At first the command made a recorder count at once, there and when no steward answered. A power cut before it had run then stopped every shard. |
 | What a command does beside a steward of 0.2.0 | All at once, as before, but judged | That steward would forget the heir, and try to fill the recorder. |
 | When an heir that records is fit | Once it has saved a record of every shard | At first, once it had caught up. A model that wrote none of the code slowed its disk and cut the power, and every shard stopped. |

@@ -161,7 +161,7 @@ pub struct Capacity {
     pub newest_format: u32,
 }
 
-/// How a server does as a recorder, or would. It tells only of troubles that have lasted.
+/// How a server does as a recorder, or would. It tells of troubles that have lasted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recording {
     /// Its disk takes no records, so it gives no warrant.
@@ -172,6 +172,9 @@ pub struct Recording {
     pub sure_only_of: Option<Vec<u64>>,
     /// Its disk has yet to get a record of each shard, so a power cut would leave it none.
     pub lacks_records: bool,
+    /// The ids of the servers whose recent answers it has saved, unless that is all. This alone is
+    /// of the moment, since a new recorder has had no time for a trouble to last.
+    pub records_only: Option<Vec<u32>>,
 }
 
 impl Recording {

@@ -120,6 +120,13 @@ impl Vouching {
             && !self.ready.answered_at.values().all(is_old)
     }
 
+    /// The servers that it would give a warrant now, for a shard on which it has caught up.
+    pub fn recorded(&self, now: Time) -> impl Iterator<Item = u32> {
+        let gets_one =
+            move |&server: &u32| self.judge(Default::default(), server, true, now).is_ok();
+        self.answered_at.keys().copied().filter(gets_one)
+    }
+
     /// The ids of the shards on which it has caught up since it started, in order.
     pub fn caught_up(&self) -> impl Iterator<Item = u64> {
         self.sure_of.keys().copied()
@@ -265,10 +272,12 @@ mod tests {
             vouching.note_answer(0, now);
             vouching.end_round(now);
             assert_eq!(vouching.cannot_save(now), seconds > 112);
+            assert_eq!(vouching.recorded(now).next(), None);
             assert_eq!(Vec::from_iter(vouching.unheard()), [1][..usize::from(seconds >= 105)]);
         }
         record(&mut vouching, 1, 120 * SECOND);
         assert!(!vouching.cannot_save(120 * SECOND) && vouching.unheard().next().is_none());
+        assert_eq!(Vec::from_iter(vouching.recorded(120 * SECOND)), [0, 1]);
         // Its process was paused.
         vouching.note_answer(0, 200 * SECOND);
         vouching.end_round(200 * SECOND);

@@ -77,6 +77,7 @@ pub(super) fn recording(shared: &Shared) -> Recording {
     Recording {
         cannot_save: vouching.cannot_save(crate::now()),
         unheard: vouching.unheard().collect(),
+        records_only: Some(vouching.recorded(crate::now()).collect()),
         lacks_records: shared.is_loss_noted.load(Ordering::Acquire),
         sure_only_of: (!is_sure_of_all).then(|| vouching.caught_up().collect()),
     }

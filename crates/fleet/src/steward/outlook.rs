@@ -185,6 +185,8 @@ fn backing<'a>(
     let active = Vec::from_iter(map.servers.iter().filter(|it| it.state.takes_shards()));
     let are_all_heard = active.iter().all(|it| survey.hears(&it.name));
     let gone = Vec::from_iter(map.counted().filter(|it| it.state == ServerState::Gone));
+    let newcomers =
+        Vec::from_iter(self::recorders(surveyed).filter(|it| it.state == ServerState::Filling));
     move |shard @ (cache, number), caught_up| {
         if !needs_recorders(has_quorum, shard) {
             return None;
@@ -211,8 +213,12 @@ fn backing<'a>(
         };
         let trouble = |recorder: &&ServerEntry| {
             let (name, recording) = (&recorder.name, survey.recordings.get(&recorder.name));
+            // A newcomer must show that it records a server. For another, no bad news will do.
+            let shown = recording.and_then(|it| it.records_only.as_ref());
+            let shown = shown.filter(|_| newcomers.iter().any(|it| it.name == *name));
             let is_unheard = |it: &&&ServerEntry| {
-                recording.is_some_and(|own| own.unheard.contains(&it.id()))
+                (recording.is_some_and(|own| own.unheard.contains(&it.id()))
+                    || shown.is_some_and(|ids| !ids.contains(&it.id())))
                     && survey.trouble(&it.name, shard).is_none()
             };
             let may_yet = caught_up == CaughtUp::Soon || recording.is_none();

@@ -114,6 +114,20 @@ fn a_recorder_stays_until_its_heir_has_saved() {
 }
 
 #[test]
+fn a_server_stays_until_its_heir_has_shown_that_it_records_the_pairs() {
+    let mut fleet = Fleet::new(4, 99);
+    fleet.down.insert("s2".into());
+    fleet.order(Order::Replace("s0".into(), server(4, 99))).unwrap();
+    for reached in [&[0][..], &[0, 1, 3]] {
+        let mut survey = fleet.full_survey();
+        let records_only = Some(reached.iter().map(|&it| server(it, 99).id()).collect());
+        survey.recordings.insert("s4".into(), Recording { records_only, ..Recording::default() });
+        plan::step(&mut fleet.map, &survey, &fleet.ages);
+        assert_eq!(fleet.state("s0").is_vacating(), reached.len() > 1);
+    }
+}
+
+#[test]
 fn a_replacement_that_leaves_three_servers_says_so() {
     let said = Fleet::new(4, 99).order(Order::Replace("s0".into(), server(3, 99))).unwrap();
     assert!(said.starts_with("three servers are left"), "{said}");

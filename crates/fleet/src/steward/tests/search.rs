@@ -141,9 +141,8 @@ impl Trial {
             let sure = self.health.sure.iter().filter(|it| it.0 == *name).map(|it| it.1);
             let recording = Recording {
                 cannot_save: self.health.unsaving.contains(name),
-                unheard: Vec::new(),
-                lacks_records: false,
                 sure_only_of: Some(sure.collect()),
+                ..Recording::default()
             };
             survey.recordings.insert(name.clone(), recording);
         }
