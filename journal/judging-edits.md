@@ -29,10 +29,12 @@ A recorder that has not caught up, but hears enough servers to do so, counts whe
 
 `no_edit_stops_a_shard_or_weakens_the_cluster_unannounced` gives random commands to 3 to 20 servers, which die, return, fill their disks and stop saving records. It runs the real commands and the real steward, and works out by itself which shards serve. It checks that no edit stops one, that no steward lowers the count or weakens the rule, that a status which passes survives any one loss, and that all settles once the servers are mended.
 
-It found two faults in the first version of this design:
+It found four faults in the first versions of this design:
 
 - **Two servers with one heir left three, unannounced** (seed 302). The command had counted on a third newcomer that never started. Now no steward weakens the rule at all. It waits, and the status asks for the command again.
 - **A first replica makes a server a steward, and so a recorder in another's place** (seeds 4902 and 8767). Starting a move had seemed to be no change of the recorders. Now a step's moves are judged together.
+- **To take out a replaced server has its heir filled,** which then comes last among the recorders (seed 32591). That is judged too.
+- **A replacement that would end the rule waited for ever** if its heir had replicas and did not count yet (seed 30077). A repeat of the command now makes it.
 
 Seed 13640 was the search's own mistake. It counted as serving a shard whose recorder was only about to catch up, which a new server that is silent then holds up. That is so of any `add`.
 

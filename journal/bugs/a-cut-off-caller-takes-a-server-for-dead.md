@@ -12,4 +12,4 @@
 
 **Cost.** Those commands take up to a quarter of a second longer for a dead server.
 
-**What is left.** A server that nobody on the caller's side reaches may still run. No server can check the operator's word that it is off.
+**What is left.** A server that nobody on the caller's side reaches may still run. No server can check [the operator's word](a-write-off-spends-the-one-bad-disk.md) that it is off.

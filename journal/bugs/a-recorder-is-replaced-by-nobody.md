@@ -8,6 +8,6 @@
 
 **Fix.** `replace` of a server that answers only adds the heir. A steward releases the old server once both answer and [no shard is the worse](../judging-edits.md). An added recorder waits as `filling` in the same way.
 
-**Tests.** `a_server_stays_until_its_heir_has_shown_that_it_records_the_pairs`, `a_recorder_stays_until_its_heir_has_saved`, `a_server_that_answers_keeps_its_duties_until_both_it_and_its_heir_do`, and on real processes `the_upgrade_ends_etcds_warrants_and_the_commands_say_who_is_missed`.
+**Tests.** `a_fourth_server_that_needs_no_replica_counts_only_once_it_has_saved`, `a_server_stays_until_its_heir_has_shown_that_it_records_the_pairs`, `a_recorder_stays_until_its_heir_has_saved`, `a_server_that_answers_keeps_its_duties_until_both_it_and_its_heir_do`, and on real processes `the_upgrade_ends_etcds_warrants_and_the_commands_say_who_is_missed`.
 
 **Cost.** A replacement takes a round or two longer. If the old server dies while it waits, the command must be run again.

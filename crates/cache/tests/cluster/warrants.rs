@@ -6,7 +6,7 @@ use futures_lite::future::block_on;
 use oncue_cache::{Problem, ReplicaState, ServerState, WARRANT_WAIT, Write, admin};
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, write};
+use crate::harness::{Cluster, get, write};
 
 /// The only shard is on s0, s1 and s2, and the others only record.
 fn beside_recorders(count: usize) -> Cluster {
@@ -155,4 +155,31 @@ fn only_an_upgraded_map_has_a_recorder_without_data_and_none_gives_it_a_shard() 
     assert!(map.has_recorder_quorum());
     map.format = Some(12);
     assert!(map.check().unwrap_err().to_string().contains("oncue cluster upgrade"));
+}
+
+/// s1 has missed a write, s0 comes back on a disk from before it, and s2 alone has it.
+#[test]
+#[ignore = "known bug: a-write-off-spends-the-one-bad-disk"]
+fn one_old_disk_beside_a_server_that_is_written_off_loses_no_write() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.back_up(0);
+    cluster.start_all();
+    cluster.stop(1);
+    write(&cluster.session(), Write::set("key", "value"));
+    cluster.stop_all();
+    cluster.put_back(0);
+    cluster.map.servers[2].state = ServerState::Draining;
+    cluster.map.servers[2].is_written_off = true;
+    cluster.map.version += 1;
+    (0..2).for_each(|server| cluster.try_start(server).unwrap());
+    // It may ask for an operator for a moment as it starts.
+    let mut looks = 0;
+    wait_until("it serves, or keeps asking for an operator", || {
+        let replica = cluster.server(0).status().remove(0);
+        looks = if replica.needs_operator { looks + 1 } else { 0 };
+        replica.ready || looks > 4000
+    });
+    if cluster.server(0).status()[0].ready {
+        assert_eq!(get(&cluster.session(), "key").as_deref(), Some(&b"value"[..]));
+    }
 }

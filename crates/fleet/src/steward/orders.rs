@@ -79,8 +79,9 @@ impl Order {
             }
             Self::Replace(old, new) => {
                 let has_duties = map.unreleased().any(|it| it.name == *old) && !survey.misses(old);
+                let has_work = |it| map.counts(it) || map.replica_counts()[it] > 0;
                 let is_at_work =
-                    map.counted().any(|it| it.name == new.name) && survey.hears(&new.name);
+                    map.server_index(&new.name).is_ok_and(has_work) && survey.hears(&new.name);
                 match has_duties && !is_at_work && can_wait {
                     true => edits::name_heir(map, old, new)?,
                     false => edits::replace(map, old, new)?,

@@ -122,14 +122,6 @@ pub(super) fn edit_if_harmless(
     Ok(())
 }
 
-/// Has a server count from now on, once no shard would be the worse for it.
-pub(super) fn activate(map: &mut ShardMap, survey: &Survey, index: usize) -> Result<(), String> {
-    edit_if_harmless(map, survey, |map| {
-        map.set_state(index, ServerState::Active);
-        Ok(())
-    })
-}
-
 /// A line for the operator, if some shards have too few sound recorders to outlive a replica.
 pub fn shards_without_recorders(map: &ShardMap, survey: &Survey) -> Option<String> {
     let backing = backing(map, (map, survey));

@@ -62,7 +62,10 @@ pub(super) fn once_finished(map: &ShardMap) -> ShardMap {
 fn hand_over(map: &mut ShardMap, survey: &Survey, old: &str) -> Result<(), String> {
     let heir = map.servers.iter().find(|it| map.addenda.heirs.get(old) == Some(&it.name));
     let heir = heir.cloned().ok_or("that is not in the map")?;
-    check_fit(map, survey, &heir)?;
+    check_heard(survey, &heir.name)?;
+    if map.has_recorder_quorum() {
+        check_has_saved(map, survey, &heir.name)?;
+    }
     if !survey.hears(old) {
         return Err(format!(
             "{old} does not answer, so start it, or run `oncue cluster replace` again if it is \
@@ -98,19 +101,36 @@ fn new_recorders(map: &ShardMap) -> Vec<usize> {
 }
 
 fn take_up(map: &mut ShardMap, survey: &Survey, index: usize) -> Result<(), String> {
-    check_fit(map, survey, &map.servers[index])?;
-    outlook::activate(map, survey, index)
+    check_heard(survey, &map.servers[index].name)?;
+    activate(map, survey, index)
 }
 
-/// A power cut would stop the shards whose only recorder has saved nothing.
-fn check_fit(map: &ShardMap, survey: &Survey, server: &ServerEntry) -> Result<(), String> {
-    let name = &server.name;
-    if !survey.hears(name) {
-        return Err(format!("no answer from {name}; start it with `oncue serve`"));
+/// Has a server count from now on, once no shard would be the worse for it.
+pub(super) fn activate(map: &mut ShardMap, survey: &Survey, index: usize) -> Result<(), String> {
+    let mut after = map.clone();
+    after.set_state(index, ServerState::Active);
+    if after.has_recorder_quorum() && !map.has_recorder_quorum() || map.servers[index].recorder_only
+    {
+        check_has_saved(map, survey, &map.servers[index].name)?;
     }
-    let is_needed = (map.has_recorder_quorum() || server.recorder_only)
-        && map.recorders().into_iter().any(|it| map.servers[it].name == *name);
-    match is_needed && survey.recordings.get(name).is_some_and(|it| it.lacks_records) {
+    outlook::edit_if_harmless(map, survey, |map| {
+        *map = after;
+        Ok(())
+    })
+}
+
+fn check_heard(survey: &Survey, name: &str) -> Result<(), String> {
+    let silence = || format!("no answer from {name}; start it with `oncue serve`");
+    survey.hears(name).then_some(()).ok_or_else(silence)
+}
+
+/// A power cut would stop the shards whose only recorder has saved nothing. A server that records
+/// no shard has nothing to save.
+fn check_has_saved(map: &ShardMap, survey: &Survey, name: &str) -> Result<(), String> {
+    let own = map.recorders().into_iter().find(|&it| map.servers[it].name == name);
+    let mut shards = map.caches.iter().flat_map(|cache| &cache.shards);
+    let is_on_duty = own.is_some_and(|own| shards.any(|servers| !servers.contains(&own)));
+    match is_on_duty && survey.recordings.get(name).is_some_and(|it| it.lacks_records) {
         true => Err(format!("{name} has yet to save a record of every shard")),
         false => Ok(()),
     }

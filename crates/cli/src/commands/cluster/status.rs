@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use oncue::{Config, Silence};
 use oncue_cache::{CacheEntry, ServerEntry, ServerState, ShardMap};
+use oncue_fleet::MapSource;
 use oncue_fleet::steward::{self, Survey};
 
 use super::remarks::{self, Remark};
@@ -79,15 +81,10 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(silences.iter().map(silences::describe));
     let set_back = source.check_not_set_back(survey.latest_version()).err();
     lines.extend(set_back.iter().map(ToString::to_string));
-    lines.extend(steward::unshared_file(&map, &survey));
-    lines.extend(steward::replicas_without_room(&map, &survey));
-    lines.extend(steward::copies_without_room(&map, &survey));
-    lines.extend(steward::unsaved_map(&map, &survey));
-    lines.extend(steward::unfinished_caches(&map, &survey));
+    lines.extend(obstacles(&map, &survey));
     let exposed = steward::shards_without_recorders(&map, &survey);
     let fatal_domains = steward::fatal_domains(&map);
     lines.extend(exposed.iter().chain(&fatal_domains).cloned());
-    lines.extend(steward::waiting_newcomers(&map, &survey));
     lines.extend(read_copies);
     lines.extend(steward::absent_servers(&map, &survey).filter(|_| is_sure));
     let short = describe_shards(&map, &survey, &mut lines);
@@ -95,19 +92,31 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
     ensure!(exposed.is_none(), "too few recorders answer, or are sound");
     ensure!(fatal_domains.is_none(), "the loss of one failure domain would stop shards");
+    ensure!(withheld.is_none(), "etcd gives no warrants");
     // Its shards serve now, but none would after a power cut.
     ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
     // The shards that it does not show may have stopped.
     ensure!(set_back.is_none(), "this map is behind the servers");
+    check_has_every_cache(&source, &survey)
+}
+
+fn check_has_every_cache(source: &MapSource, survey: &Survey) -> Result<()> {
+    let unlisted =
+        |map: Arc<ShardMap>| survey.caches.values().flatten().find(|it| map.cache(it).is_err());
     // A cache may have been added meanwhile.
-    let unlisted = survey.caches.values().flatten().find(|name| map.cache(name).is_err());
-    if let Some(name) =
-        unlisted.filter(|it| source.refresh().is_err() || source.latest().cache(it).is_err())
-    {
-        return Err(crate::commands::cache::map_lacks(name));
-    }
-    ensure!(withheld.is_none(), "etcd gives no warrants");
-    Ok(())
+    let name = unlisted(source.latest()).and_then(|it| source.refresh().map_or(Some(it), unlisted));
+    name.map_or(Ok(()), |name| Err(crate::commands::cache::map_lacks(name)))
+}
+
+/// What keeps shards from moving, or from being founded.
+fn obstacles(map: &ShardMap, survey: &Survey) -> Vec<String> {
+    let mut lines = Vec::from_iter(steward::unshared_file(map, survey));
+    lines.extend(steward::replicas_without_room(map, survey));
+    lines.extend(steward::copies_without_room(map, survey));
+    lines.extend(steward::unsaved_map(map, survey));
+    lines.extend(steward::unfinished_caches(map, survey));
+    lines.extend(steward::waiting_newcomers(map, survey));
+    lines
 }
 
 /// Returns how many lack a replica.

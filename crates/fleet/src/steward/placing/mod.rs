@@ -17,9 +17,9 @@ use super::loads::{Loads, Share, Worth};
 use super::memory::{Memory, charge};
 use super::peers::{Peers, Scatter};
 use super::plan::Deed;
+use super::succession;
 use super::survey::{Ages, Survey};
 use super::traffic::Traffic;
-use super::{outlook, succession};
 
 /// From this many tenths of its memory, a server is spared although another must gain a peer.
 const NEARLY_FULL_TENTHS: u64 = 9;
@@ -149,7 +149,7 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
             !placer.loads.is_starved(server) || are_all_fed && placer.fill(server, &bundles, ages);
         if is_done && placer.has_settled(server) {
             // Otherwise a later round asks again.
-            drop(outlook::activate(placer.map, survey, server));
+            drop(succession::activate(placer.map, survey, server));
         }
     }
 }

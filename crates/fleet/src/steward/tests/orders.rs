@@ -101,6 +101,19 @@ fn a_new_recorder_counts_once_it_has_saved_unless_a_steward_cannot_wait() {
 }
 
 #[test]
+fn a_fourth_server_that_needs_no_replica_counts_only_once_it_has_saved() {
+    let mut fleet = Fleet::new(3, 99);
+    fleet.map.caches = ShardMap::spread(fleet.map.servers.clone(), &["a"], 1).caches;
+    fleet.order(Order::Add(vec![server(3, 99)])).unwrap();
+    for lacks_records in [true, false] {
+        let mut survey = fleet.full_survey();
+        survey.recordings.insert("s3".into(), Recording { lacks_records, ..Recording::default() });
+        plan::step(&mut fleet.map, &survey, &fleet.ages);
+        assert_eq!(fleet.map.has_recorder_quorum(), !lacks_records);
+    }
+}
+
+#[test]
 fn a_recorder_stays_until_its_heir_has_saved() {
     let mut fleet = Fleet::new(3, 99);
     fleet.map.servers.push(recorder(3));
