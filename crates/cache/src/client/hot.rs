@@ -9,6 +9,7 @@ use oncue_store::hot::{Basis, Fetched, Shared};
 use oncue_store::wire::GetResponse;
 
 use super::hot_keys::{Answer, Waiter};
+use super::item::SharedItem;
 use super::once::once;
 use super::routes::Routes;
 use crate::ItemRef;
@@ -63,9 +64,10 @@ impl Routes {
         outcome: Outcome<Option<ItemRef<'_>>>,
         header: Option<GetResponse>,
     ) -> Vec<Waiter> {
+        let outcome = outcome.and_then(|item| Ok(item.map(SharedItem::new)));
         let fetched = header.map(|GetResponse { seen, keep_ms, .. }| {
-            let item = outcome.clone().into_result().ok().flatten().filter(|_| keep_ms > 0);
-            Fetched { answer: item.map(|it| Arc::new(it.into())), seen: seen.get(), keep_ms }
+            let answer = outcome.clone().into_result().ok().flatten().filter(|_| keep_ms > 0);
+            Fetched { answer, seen: seen.get(), keep_ms }
         });
         let settled = self.hot(*shard).with(|keys| keys.settle(crate::now(), *id, fetched));
         if header.is_some() {
@@ -92,15 +94,16 @@ impl Routes {
 impl Answered {
     pub(super) fn tell(self) {
         let Self(answer, waiter) = self;
-        let item =
-            answer.as_deref().map(|it| ItemRef { value: &it.value, flags: it.flags, cas: it.cas });
-        waiter.finish(Outcome::Response(Ok(item)));
+        waiter.finish(Outcome::Response(Ok(answer)));
     }
 }
 
 impl Waiter {
     /// A sink that panics must not strand the reads that are told after it.
-    fn finish(self, outcome: Outcome<Option<ItemRef<'_>>>) {
-        let _ = catch_unwind(AssertUnwindSafe(|| self.sink.finish(self.token, outcome)));
+    fn finish(self, outcome: Outcome<Answer>) {
+        let _ = catch_unwind(AssertUnwindSafe(|| match outcome {
+            Outcome::Response(Ok(Some(found))) => self.sink.finish_shared(self.token, &found),
+            other => self.sink.finish(self.token, other.and_then(|_| Ok(None))),
+        }));
     }
 }

@@ -10,10 +10,10 @@ use oncue_store::Target;
 use oncue_store::hot::HotKeys;
 use oncue_sync::plain::Mutex;
 
-use super::item::{Item, ReadSink};
+use super::item::{ReadSink, SharedItem};
 
 /// What the reads of one key share.
-pub(super) type Answer = Option<Arc<Item>>;
+pub(super) type Answer = Option<SharedItem>;
 
 /// A batch's calls share whole responses, which say more of a key than a lone read's.
 pub(super) type HotInBatches = Hot<Bytes, SharedCall>;

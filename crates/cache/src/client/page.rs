@@ -9,17 +9,14 @@ use oncue::{
     Shard, Step, Time,
 };
 use oncue_store::hot::repeated;
-use oncue_store::wire::{FOUND, GetResponse, MISSING};
 use oncue_store::{Reading, Target, decode, encode};
 use oncue_sync::plain::Mutex;
-use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use super::hot::Answered;
 use super::hot_keys::Waiter;
-use super::item::ReadSink;
+use super::item::{ReadSink, SharedItem, item_in, response_with};
 use super::read::{Progress, Reader, draft_read, key_of};
 use super::routes::Routes;
-use crate::wire::join;
 use crate::{ItemRef, Reply};
 
 /// A stored value, in the buffer that it came in.
@@ -35,20 +32,6 @@ impl Found {
     fn decode(response: Buffer) -> Result<Option<Self>, String> {
         Ok(item_in(&response).is_some().then_some(Self(response)))
     }
-}
-
-fn item_in(response: &[u8]) -> Option<ItemRef<'_>> {
-    let (header, value) = GetResponse::read_from_prefix(response).ok()?;
-    let (flags, cas) = (header.flags.get(), header.cas.get());
-    (header.verdict == FOUND).then_some(ItemRef { value, flags, cas })
-}
-
-/// The response that a read of one call would have had.
-fn response_with(item: Option<ItemRef<'_>>) -> Buffer {
-    let mut header = GetResponse { verdict: MISSING, ..GetResponse::new_zeroed() };
-    let Some(ItemRef { value, flags, cas }) = item else { return header.as_bytes().into() };
-    (header.verdict, header.flags, header.cas) = (FOUND, flags.into(), cas.into());
-    join(&[header.as_bytes(), value])
 }
 
 /// Makes and reviews the first call of each of a session's reads, and makes any others.
@@ -134,13 +117,20 @@ impl Reread {
     fn of(resolver: Resolver) -> Arc<Self> {
         Arc::new(Self(Mutex::new(Some(resolver))))
     }
+
+    fn resolve(&self, outcome: Outcome<Buffer>) {
+        let resolver = self.0.lock().take();
+        resolver.expect("a read ends once").resolve(outcome);
+    }
 }
 
 impl ReadSink for Reread {
     fn finish(&self, _: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-        let outcome = outcome.and_then(|item| Ok(response_with(item)));
-        let resolver = self.0.lock().take();
-        resolver.expect("a read ends once").resolve(outcome);
+        self.resolve(outcome.and_then(|item| Ok(response_with(item))));
+    }
+
+    fn finish_shared(&self, _: u64, found: &SharedItem) {
+        self.resolve(Outcome::Response(Ok(found.response())));
     }
 }
 

@@ -14,7 +14,7 @@ use oncue_sync::plain::Mutex;
 use super::barrier::Barrier;
 use super::batch::Batch;
 use super::cache::Cache;
-use super::item::{Item, ReadSink};
+use super::item::{Item, ReadSink, SharedItem};
 use super::page::{Found, PageReader, add_write};
 use super::position::Position;
 use super::quota::Quota;
@@ -320,20 +320,40 @@ type Outcomes = Vec<Outcome<Option<Item>>>;
 type Gathered = std::pin::Pin<Box<dyn Future<Output = Outcomes> + Send + Sync>>;
 
 /// Hears the end of one read.
-struct Single(Mutex<Option<oneshot::Sender<Outcome<Option<Item>>>>>);
+struct Single(Mutex<Option<oneshot::Sender<Heard>>>);
+
+enum Heard {
+    Own(Outcome<Option<Item>>),
+    /// It is copied only when its reader takes it.
+    Shared(SharedItem),
+}
 
 impl Single {
     fn new() -> (Arc<Self>, impl Future<Output = Outcome<Option<Item>>>) {
         let (sender, receiver) = oneshot::channel();
-        let outcome = async { receiver.await.unwrap_or(Outcome::Timeout) };
+        let outcome = async {
+            match receiver.await {
+                Ok(Heard::Own(outcome)) => outcome,
+                Ok(Heard::Shared(found)) => Outcome::Response(Ok(Some(found.item().into()))),
+                Err(_) => Outcome::Timeout,
+            }
+        };
         (Arc::new(Self(Mutex::new(Some(sender)))), outcome)
+    }
+
+    fn tell(&self, heard: Heard) {
+        let sender = self.0.lock().take().expect("a read ends once");
+        // The caller may have stopped waiting.
+        let _ = sender.send(heard);
     }
 }
 
 impl ReadSink for Single {
     fn finish(&self, _: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-        let sender = self.0.lock().take().expect("a read ends once");
-        // The caller may have stopped waiting.
-        let _ = sender.send(outcome.and_then(|item| Ok(item.map(Item::from))));
+        self.tell(Heard::Own(outcome.and_then(|item| Ok(item.map(Item::from)))));
+    }
+
+    fn finish_shared(&self, _: u64, found: &SharedItem) {
+        self.tell(Heard::Shared(found.clone()));
     }
 }

@@ -72,14 +72,23 @@ fn status_in(fields: &HeaderMap) -> Option<(Code, String)> {
     Some((Code::from_bytes(code.as_bytes()), message.unwrap_or_default()))
 }
 
-pub(super) fn of_read<Found>(
+/// Lends a value to its outcome, so that it is copied only once it has been charged for.
+struct Lent<Found>(Found, fn(&Found) -> ItemRef<'_>);
+
+impl<Found> AsRef<[u8]> for Lent<Found> {
+    fn as_ref(&self) -> &[u8] {
+        self.1(&self.0).value
+    }
+}
+
+pub(super) fn of_read<Found: Send + 'static>(
     outcome: oncue::Outcome<Option<Found>>,
     item: fn(&Found) -> ItemRef<'_>,
 ) -> Outcome {
     match outcome.into_result() {
         Ok(Some(found)) => {
-            let ItemRef { value, flags, cas } = item(&found);
-            let value = Bytes::copy_from_slice(value);
+            let ItemRef { flags, cas, .. } = item(&found);
+            let value = Bytes::from_owner(Lent(found, item));
             Outcome { value, flags, version: cas, ..Outcome::default() }
         }
         Ok(None) => Outcome { code: Code::NotFound as u32, ..Outcome::default() },
