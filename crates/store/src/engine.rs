@@ -87,11 +87,12 @@ impl<Waiter> Resident<Waiter> {
 
     /// `all` is what the whole server's replicas take.
     fn advance(&mut self, conditions: &Conditions, all: &Usage, now: Time) {
-        let incoming_bytes = self.usage.incoming_bytes();
+        let is_volatile = self.replica.as_deref().is_some_and(Replica::is_volatile);
+        let limit_bytes = conditions.memory_limit_bytes;
+        let headroom = all.headroom(is_volatile, limit_bytes, &self.usage);
         self.run(|replica| {
-            let (is_volatile, limit_bytes) = (replica.is_volatile(), conditions.memory_limit_bytes);
             let memory = all.has_durable_room(limit_bytes);
-            replica.set_headroom(all.headroom(is_volatile, limit_bytes, incoming_bytes));
+            replica.set_headroom(headroom);
             replica.set_room(Room { disk: conditions.disk_has_room, memory });
             replica.set_intake(conditions.intake);
             replica.set_flush_time(conditions.flush_time);

@@ -1,11 +1,14 @@
 //! What replicas take of their server's memory, and whose bytes count against whom.
 //!
 //! Volatile replicas have what the durable ones leave. So they heed the bytes of both classes, and
-//! nothing that they hold ever counts against a durable one.
+//! nothing that they hold ever costs a durable one a write.
+//!
+//! What is held for a replica that is behind has no write refused and no key evicted. It is let go
+//! instead, so that a slow replica costs no more than a dead one.
 
 use std::ops::{Add, Sub};
 
-use crate::{Headroom, Replica};
+use crate::{Headroom, Replica, Time};
 
 const HEADROOM_BYTES_MIN: u64 = 32 << 20;
 const HEADROOM_BYTES_SMALL: u64 = 64 << 20;
@@ -13,11 +16,17 @@ const HEADROOM_BYTES: u64 = 256 << 20;
 /// Only durable keys take the last such part of the limit from volatile ones.
 const KEPT_RATIO: u64 = 32;
 
-/// Log in memory and snapshots on their way in may take a server this far past its memory limit.
+/// Log in memory may take a server this far past its memory limit.
 /// Its process is allowed three times that limit, so a small one has less.
 pub(crate) fn headroom_bytes(limit_bytes: u64) -> u64 {
     (limit_bytes / 2)
         .clamp(limit_bytes.clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES_SMALL), HEADROOM_BYTES)
+}
+
+/// What all the catch-ups that a server gives may hold, while it receives none. With its keys and
+/// its other logs that is twice the limit, and the allocator needs the rest.
+fn catch_up_budget_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes - (headroom_bytes(limit_bytes) / 2).min(limit_bytes)).max(HEADROOM_BYTES_MIN)
 }
 
 /// The memory of some replicas.
@@ -25,34 +34,25 @@ pub(crate) fn headroom_bytes(limit_bytes: u64) -> u64 {
 pub struct Footprint {
     /// Their keys and values.
     pub key_bytes: u64,
-    /// Their logs.
+    /// The log that they cannot do without.
     pub log_bytes: u64,
+    /// The rest of it, but for what their catch-ups hold.
+    pub spare_log_bytes: u64,
     /// The snapshots that they are receiving.
     pub incoming_bytes: u64,
 }
 
 impl Footprint {
-    const NONE: Self = Self { key_bytes: 0, log_bytes: 0, incoming_bytes: 0 };
+    const NONE: Self = Self { key_bytes: 0, log_bytes: 0, spare_log_bytes: 0, incoming_bytes: 0 };
 
     fn bytes_over(self, limit_bytes: u64) -> u64 {
-        (self.key_bytes + self.log_bytes + self.incoming_bytes).saturating_sub(limit_bytes)
-    }
-
-    /// What they leave to one of them, which is receiving `own_incoming_bytes`.
-    fn headroom(self, limit_bytes: u64, own_incoming_bytes: u64) -> Headroom {
-        let bytes_max = limit_bytes.saturating_add(HEADROOM_BYTES);
-        Headroom {
-            // Log that may never be needed goes well before a write is refused for its sake.
-            is_used_up: self.bytes_over(limit_bytes) > headroom_bytes(limit_bytes) / 2,
-            // Volatile keys make way only once the logs have all of it, and that takes a moment.
-            is_overdrawn: self.bytes_over(limit_bytes) > headroom_bytes(limit_bytes) / 4 * 5,
-            snapshot_bytes_max: bytes_max.saturating_sub(self.incoming_bytes - own_incoming_bytes),
-        }
+        (self.key_bytes + self.log_bytes).saturating_sub(limit_bytes)
     }
 
     fn combine(&mut self, other: Self, operation: fn(u64, u64) -> u64) {
         self.key_bytes = operation(self.key_bytes, other.key_bytes);
         self.log_bytes = operation(self.log_bytes, other.log_bytes);
+        self.spare_log_bytes = operation(self.spare_log_bytes, other.spare_log_bytes);
         self.incoming_bytes = operation(self.incoming_bytes, other.incoming_bytes);
     }
 }
@@ -68,6 +68,10 @@ pub struct Usage {
     pub catching_up: u64,
     /// The servers to which they are sending a large snapshot, once for each.
     pub snapshot_recipients: Vec<u32>,
+    /// What they hold for the catch-ups that they give.
+    pub catch_up_bytes: u64,
+    /// For each that gives one, since when that has been wanted.
+    pub catch_ups: Vec<Time>,
 }
 
 impl Usage {
@@ -77,12 +81,17 @@ impl Usage {
         volatile: Footprint::NONE,
         catching_up: 0,
         snapshot_recipients: Vec::new(),
+        catch_up_bytes: 0,
+        catch_ups: Vec::new(),
     };
 
-    pub(crate) fn of(replica: &Replica) -> Self {
+    /// That of one replica.
+    pub fn of(replica: &Replica) -> Self {
+        let log_bytes = replica.needed_log_bytes();
         let own = Footprint {
             key_bytes: replica.memory_bytes(),
-            log_bytes: replica.log_bytes(),
+            log_bytes,
+            spare_log_bytes: replica.log_bytes() - log_bytes.max(replica.catch_up_log_bytes()),
             incoming_bytes: replica.incoming_bytes(),
         };
         let (durable, volatile) =
@@ -92,6 +101,8 @@ impl Usage {
             volatile,
             catching_up: (replica.is_catching_up() || replica.was_disk_slow()).into(),
             snapshot_recipients: replica.snapshot_recipients().collect(),
+            catch_up_bytes: replica.catch_up_bytes(),
+            catch_ups: replica.catch_up_wanted_since().into_iter().collect(),
         }
     }
 
@@ -101,26 +112,26 @@ impl Usage {
         self.volatile.combine(more.volatile, u64::add);
         self.catching_up += more.catching_up;
         self.snapshot_recipients.extend(&more.snapshot_recipients);
+        self.catch_up_bytes += more.catch_up_bytes;
+        self.catch_ups.extend(&more.catch_ups);
     }
 
     pub(crate) fn remove(&mut self, part: &Self) {
         self.durable.combine(part.durable, u64::sub);
         self.volatile.combine(part.volatile, u64::sub);
         self.catching_up -= part.catching_up;
-        for server in &part.snapshot_recipients {
-            let at = self.snapshot_recipients.iter().position(|it| it == server);
-            self.snapshot_recipients.swap_remove(at.expect("it was added"));
-        }
+        remove_each(&mut self.snapshot_recipients, &part.snapshot_recipients);
+        self.catch_up_bytes -= part.catch_up_bytes;
+        remove_each(&mut self.catch_ups, &part.catch_ups);
     }
 
     /// How much of the memory limit is wanted for other things than volatile keys.
     fn claimed_bytes(&self, limit_bytes: u64) -> u64 {
-        let Footprint { key_bytes, log_bytes, incoming_bytes } = self.durable;
-        let passing_bytes = log_bytes + incoming_bytes + self.volatile.log_bytes;
-        key_bytes + passing_bytes.saturating_sub(headroom_bytes(limit_bytes))
+        let log_bytes = self.durable.log_bytes + self.volatile.log_bytes;
+        self.durable.key_bytes + log_bytes.saturating_sub(headroom_bytes(limit_bytes))
     }
 
-    /// How much of that those keys give up. Logs and copies soon go, and so leave them a little,
+    /// How much of that those keys give up. Logs soon go, and so leave them a little,
     /// without which they could take no write.
     pub fn ceded_bytes(&self, limit_bytes: u64) -> u64 {
         let left_bytes = limit_bytes.saturating_sub(self.durable.key_bytes);
@@ -133,17 +144,40 @@ impl Usage {
         limit_bytes.saturating_sub(self.key_bytes() + self.incoming_bytes())
     }
 
-    /// What they leave to one replica, which is receiving `own_incoming_bytes`.
-    pub(crate) fn headroom(
-        &self,
-        is_volatile: bool,
-        limit_bytes: u64,
-        own_incoming_bytes: u64,
-    ) -> Headroom {
-        let headroom = self.against(is_volatile).headroom(limit_bytes, own_incoming_bytes);
+    /// What they leave to the one of them that takes `own`.
+    pub(crate) fn headroom(&self, is_volatile: bool, limit_bytes: u64, own: &Self) -> Headroom {
+        let (counted, headroom_bytes) = (self.against(is_volatile), headroom_bytes(limit_bytes));
+        let passing_bytes = counted.log_bytes + counted.spare_log_bytes + counted.incoming_bytes;
         // Refusing volatile writes stops nothing from growing but their own logs.
-        let is_to_blame = self.volatile.log_bytes > headroom_bytes(limit_bytes) / 2;
-        Headroom { is_overdrawn: headroom.is_overdrawn && is_to_blame, ..headroom }
+        let is_to_blame = self.volatile.log_bytes > headroom_bytes / 2;
+        // Two servers that each wait for the other's snapshots must still send some.
+        let budget_bytes = catch_up_budget_bytes(limit_bytes);
+        let budget_bytes = budget_bytes.saturating_sub(self.incoming_bytes()).max(budget_bytes / 4);
+        Headroom {
+            // Volatile keys do not make way for log that may never be needed, so they count here.
+            is_used_up: (self.key_bytes() + passing_bytes).saturating_sub(limit_bytes)
+                > headroom_bytes / 2,
+            // They make way only once the other logs have all of it, and that takes a moment.
+            is_overdrawn: is_to_blame && counted.bytes_over(limit_bytes) > headroom_bytes / 4 * 5,
+            snapshot_bytes_max: limit_bytes
+                .saturating_add(HEADROOM_BYTES)
+                .saturating_sub(counted.incoming_bytes - own.incoming_bytes()),
+            ..self.share_of_catch_ups(budget_bytes, own)
+        }
+    }
+
+    /// What they leave of a budget for catch-ups to the one of them that takes `own`.
+    pub fn share_of_catch_ups(&self, budget_bytes: u64, own: &Self) -> Headroom {
+        let is_first = |since| self.catch_ups.iter().filter(|&it| it <= since).count() == 1;
+        let is_first_in_line = own.catch_ups.first().is_some_and(is_first);
+        let others_bytes =
+            if is_first_in_line { 0 } else { self.catch_up_bytes - own.catch_up_bytes };
+        Headroom {
+            is_crowded: self.catch_up_bytes >= budget_bytes / 2,
+            catch_up_bytes_max: budget_bytes.saturating_sub(others_bytes),
+            is_first_in_line,
+            ..Headroom::default()
+        }
     }
 
     pub(crate) fn key_bytes(&self) -> u64 {
@@ -163,12 +197,16 @@ impl Usage {
         counted
     }
 
-    /// Whether durable replicas may grow. Volatile ones evict instead. Snapshots on their way in
-    /// have a bound of their own, and refusing writes would not make them smaller.
+    /// Whether durable replicas may grow. Volatile ones evict instead.
     pub(crate) fn has_durable_room(&self, limit_bytes: u64) -> bool {
-        let lasting = Footprint { incoming_bytes: 0, ..self.durable };
-        lasting.key_bytes < limit_bytes
-            && lasting.bytes_over(limit_bytes) <= headroom_bytes(limit_bytes)
+        self.durable.key_bytes < limit_bytes
+            && self.durable.bytes_over(limit_bytes) <= headroom_bytes(limit_bytes)
+    }
+}
+
+fn remove_each<T: PartialEq>(all: &mut Vec<T>, part: &[T]) {
+    for item in part {
+        all.swap_remove(all.iter().position(|it| it == item).expect("it was added"));
     }
 }
 
@@ -180,11 +218,15 @@ mod tests {
 
     #[test]
     fn a_volatile_catch_up_takes_no_room_from_durable_replicas() {
-        let volatile =
-            Footprint { key_bytes: LIMIT_BYTES, log_bytes: 0, incoming_bytes: LIMIT_BYTES };
+        let volatile = Footprint {
+            key_bytes: LIMIT_BYTES,
+            log_bytes: 0,
+            incoming_bytes: LIMIT_BYTES,
+            ..Footprint::NONE
+        };
         let usage = Usage { volatile, ..Usage::NONE };
         let [durable, volatile] =
-            [false, true].map(|it| usage.against(it).headroom(LIMIT_BYTES, 0));
+            [false, true].map(|it| usage.headroom(it, LIMIT_BYTES, &Usage::NONE));
         assert!(usage.has_durable_room(LIMIT_BYTES));
         assert!(!durable.is_used_up && durable.snapshot_bytes_max >= LIMIT_BYTES);
         assert!(volatile.is_used_up && volatile.snapshot_bytes_max == HEADROOM_BYTES);
@@ -192,16 +234,27 @@ mod tests {
 
     #[test]
     fn a_snapshot_on_its_way_in_has_no_write_refused() {
-        let durable = Footprint { key_bytes: 550 << 20, log_bytes: 0, incoming_bytes: 550 << 20 };
+        let durable = Footprint {
+            key_bytes: 550 << 20,
+            log_bytes: 0,
+            incoming_bytes: 550 << 20,
+            ..Footprint::NONE
+        };
         assert!(Usage { durable, ..Usage::NONE }.has_durable_room(LIMIT_BYTES));
     }
 
     #[test]
     fn a_small_server_lets_logs_go_before_they_double_its_memory_or_have_a_write_refused() {
         let limit_bytes = 100 << 20;
-        let durable = Footprint { key_bytes: 90 << 20, log_bytes: 60 << 20, incoming_bytes: 0 };
-        assert!(durable.headroom(limit_bytes, 0).is_used_up);
-        assert!(Usage { durable, ..Usage::NONE }.has_durable_room(limit_bytes));
+        let durable = Footprint {
+            key_bytes: 90 << 20,
+            log_bytes: 60 << 20,
+            incoming_bytes: 0,
+            ..Footprint::NONE
+        };
+        let usage = Usage { durable, ..Usage::NONE };
+        assert!(usage.headroom(false, limit_bytes, &Usage::NONE).is_used_up);
+        assert!(usage.has_durable_room(limit_bytes));
     }
 
     #[test]
@@ -211,31 +264,59 @@ mod tests {
             let volatile = Footprint { log_bytes, ..Footprint::NONE };
             let mut usage = Usage { volatile, ..Usage::NONE };
             usage.volatile.key_bytes = limit_bytes - usage.claimed_bytes(limit_bytes);
-            assert!(!usage.against(true).headroom(limit_bytes, 0).is_overdrawn, "{log_bytes}");
+            assert!(!usage.headroom(true, limit_bytes, &Usage::NONE).is_overdrawn, "{log_bytes}");
         }
     }
 
     #[test]
     fn a_durable_snapshot_that_fits_beside_the_limit_evicts_no_volatile_key() {
-        let durable = Footprint { key_bytes: 400 << 20, log_bytes: 0, incoming_bytes: 200 << 20 };
+        let durable = Footprint {
+            key_bytes: 400 << 20,
+            log_bytes: 0,
+            incoming_bytes: 200 << 20,
+            ..Footprint::NONE
+        };
         assert_eq!(Usage { durable, ..Usage::NONE }.claimed_bytes(LIMIT_BYTES), 400 << 20);
     }
 
     #[test]
     fn a_durable_catch_up_of_any_size_leaves_room_for_volatile_writes() {
-        let durable = Footprint { key_bytes: 550 << 20, log_bytes: 0, incoming_bytes: 550 << 20 };
+        let durable = Footprint {
+            key_bytes: 550 << 20,
+            log_bytes: 0,
+            incoming_bytes: 550 << 20,
+            ..Footprint::NONE
+        };
         let mut usage = Usage { durable, ..Usage::NONE };
         assert!(usage.ceded_bytes(LIMIT_BYTES) < LIMIT_BYTES - (16 << 20));
-        assert!(!usage.headroom(true, LIMIT_BYTES, 0).is_overdrawn);
+        assert!(!usage.headroom(true, LIMIT_BYTES, &Usage::NONE).is_overdrawn);
         (usage.durable.key_bytes, usage.volatile.log_bytes) = (LIMIT_BYTES, HEADROOM_BYTES);
         assert_eq!(usage.ceded_bytes(LIMIT_BYTES), LIMIT_BYTES);
-        assert!(usage.headroom(true, LIMIT_BYTES, 0).is_overdrawn);
+        assert!(usage.headroom(true, LIMIT_BYTES, &Usage::NONE).is_overdrawn);
     }
 
     #[test]
     fn the_logs_of_a_tiny_server_do_not_take_three_times_its_limit() {
-        let durable = Footprint { key_bytes: 15 << 20, log_bytes: 48 << 20, incoming_bytes: 0 };
+        let durable = Footprint {
+            key_bytes: 15 << 20,
+            log_bytes: 48 << 20,
+            incoming_bytes: 0,
+            ..Footprint::NONE
+        };
         assert!(!Usage { durable, ..Usage::NONE }.has_durable_room(16 << 20));
+    }
+
+    #[test]
+    fn what_is_held_for_a_replica_that_is_behind_costs_no_write_and_no_key() {
+        let (spare_log_bytes, incoming_bytes) = (LIMIT_BYTES, LIMIT_BYTES);
+        let each =
+            Footprint { key_bytes: 250 << 20, log_bytes: 0, spare_log_bytes, incoming_bytes };
+        let usage =
+            Usage { durable: each, volatile: each, catch_up_bytes: LIMIT_BYTES, ..Usage::NONE };
+        let headroom = usage.headroom(true, LIMIT_BYTES, &Usage::NONE);
+        assert!(headroom.is_used_up && headroom.is_crowded && !headroom.is_overdrawn);
+        assert!(usage.has_durable_room(LIMIT_BYTES));
+        assert_eq!(usage.ceded_bytes(LIMIT_BYTES), 250 << 20);
     }
 
     #[test]

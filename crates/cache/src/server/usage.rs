@@ -5,21 +5,25 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
-use oncue_store::{Footprint, Usage};
+use oncue_store::{Footprint, Time, Usage};
 
 #[derive(Default)]
-struct SharedFootprint([AtomicU64; 3]);
+struct SharedFootprint([AtomicU64; 4]);
 
 impl SharedFootprint {
-    fn store(&self, Footprint { key_bytes, log_bytes, incoming_bytes }: Footprint) {
-        for (shared, bytes) in self.0.iter().zip([key_bytes, log_bytes, incoming_bytes]) {
+    fn store(&self, footprint: Footprint) {
+        let Footprint { key_bytes, log_bytes, spare_log_bytes, incoming_bytes } = footprint;
+        for (shared, bytes) in
+            self.0.iter().zip([key_bytes, log_bytes, spare_log_bytes, incoming_bytes])
+        {
             shared.store(bytes, Relaxed);
         }
     }
 
     fn load(&self) -> Footprint {
-        let [key_bytes, log_bytes, incoming_bytes] = self.0.each_ref().map(|it| it.load(Relaxed));
-        Footprint { key_bytes, log_bytes, incoming_bytes }
+        let [key_bytes, log_bytes, spare_log_bytes, incoming_bytes] =
+            self.0.each_ref().map(|it| it.load(Relaxed));
+        Footprint { key_bytes, log_bytes, spare_log_bytes, incoming_bytes }
     }
 }
 
@@ -30,6 +34,14 @@ pub(super) struct SharedUsage {
     volatile: SharedFootprint,
     catching_up: AtomicU64,
     snapshot_recipients: ArcSwap<Vec<u32>>,
+    catch_up_bytes: AtomicU64,
+    catch_ups: ArcSwap<Vec<Time>>,
+}
+
+fn store_if_changed<T: Clone + PartialEq>(shared: &ArcSwap<Vec<T>>, list: &[T]) {
+    if **shared.load() != list {
+        shared.store(Arc::new(list.to_vec()));
+    }
 }
 
 impl SharedUsage {
@@ -37,9 +49,9 @@ impl SharedUsage {
         self.durable.store(usage.durable);
         self.volatile.store(usage.volatile);
         self.catching_up.store(usage.catching_up, Relaxed);
-        if **self.snapshot_recipients.load() != usage.snapshot_recipients {
-            self.snapshot_recipients.store(Arc::new(usage.snapshot_recipients.clone()));
-        }
+        store_if_changed(&self.snapshot_recipients, &usage.snapshot_recipients);
+        self.catch_up_bytes.store(usage.catch_up_bytes, Relaxed);
+        store_if_changed(&self.catch_ups, &usage.catch_ups);
     }
 
     pub(super) fn load(&self) -> Usage {
@@ -48,6 +60,8 @@ impl SharedUsage {
             volatile: self.volatile.load(),
             catching_up: self.catching_up.load(Relaxed),
             snapshot_recipients: self.snapshot_recipients.load().to_vec(),
+            catch_up_bytes: self.catch_up_bytes.load(Relaxed),
+            catch_ups: self.catch_ups.load().to_vec(),
         }
     }
 }

@@ -3,13 +3,14 @@
 //! Sending a snapshot takes time in proportion to its size, so the leader keeps log in that
 //! proportion until the follower is in step. If writes outrun the follower even so, the leader
 //! slows them, but never by more than a sixth. That is enough for any follower that could keep
-//! up with them, and a failing one cannot stop the shard.
+//! up with them, and a failing one cannot stop the shard. `budget` bounds all a server's catch-ups.
 
 use std::time::Duration;
 
+use super::budget::Turn;
 use super::marks::keep_hashes;
 use super::settings::{GIVE_UP_AFTER, PRESENCE};
-use super::{Limits, Replica};
+use super::{Limits, Replica, raft_id};
 use crate::Time;
 use crate::state::State;
 
@@ -29,6 +30,9 @@ pub(super) struct CatchUp {
     /// Where the log after the snapshot begins; see `Log::offset_after`.
     offset: u64,
     began_at: Time,
+    /// When the follower's disk last had room.
+    able_at: Time,
+    snapshot_bytes: u64,
     allowance_bytes: u64,
     /// How long the writers took to use up the allowance.
     allowance_lasted: Option<Duration>,
@@ -66,10 +70,13 @@ impl Replica {
     /// Called as a snapshot of this index starts out, or as another leader's is taken over.
     pub(super) fn begin_catch_up(&mut self, to: usize, held_index: u64) {
         self.peers[to].round = None;
+        self.peers[to].turn.begin(self.now);
         self.peers[to].catch_up = Some(CatchUp {
             held_index,
             offset: self.node.store().offset_after(held_index).expect("it is not trimmed"),
             began_at: self.now,
+            able_at: self.now,
+            snapshot_bytes: self.state.table.memory_bytes(),
             allowance_bytes: allowance_bytes(&self.state, self.settings.limits),
             allowance_lasted: None,
         });
@@ -85,13 +92,13 @@ impl Replica {
     }
 
     /// The last entry that a follower has, or is being sent in a snapshot.
-    pub(super) fn last_held_by(&mut self, rank: usize) -> u64 {
+    pub(super) fn last_held_by(&self, rank: usize) -> u64 {
         let coming = self.peers[rank].catch_up.map_or(0, |catch_up| catch_up.held_index);
-        self.progress_of(rank).matched.max(coming)
+        self.node.raft.prs().get(raft_id(rank)).map_or(0, |it| it.matched).max(coming)
     }
 
     /// The size of the log that a follower lacks, unless some of that is trimmed.
-    fn backlog_bytes(&mut self, rank: usize) -> Option<u64> {
+    pub(super) fn backlog_bytes(&self, rank: usize) -> Option<u64> {
         let held = self.last_held_by(rank);
         Some(self.node.store().end_offset() - self.node.store().offset_after(held)?)
     }
@@ -110,26 +117,38 @@ impl Replica {
             // A far follower's shortest round takes several beats.
             None => peer.has_caught_up && now < since + 3 * peer.distance(),
         };
-        // Or a follower that is stuck would have writes refused for its sake.
-        let is_stuck = self.headroom.is_used_up && peer.standing.is_some_and(|it| !it.room.disk);
-        let is_over = peer.has_caught_up || is_stuck || peer.heard_at + GIVE_UP_AFTER < now;
+        if peer.has_caught_up && peer.transfer.is_none() {
+            peer.turn = Turn::default();
+        }
+        let is_able = peer.standing.is_none_or(|it| it.room.disk);
+        let is_over = peer.has_caught_up || peer.heard_at + GIVE_UP_AFTER < now;
         peer.catch_up.take_if(|catch_up| {
+            catch_up.able_at = if is_able { now } else { catch_up.able_at };
+            // A follower that is stuck must not hold memory that others are waiting for.
+            let is_in_the_way = self.headroom.is_used_up && !is_able
+                || self.headroom.is_crowded && catch_up.able_at + GIVE_UP_AFTER < now;
             is_over
+                || is_in_the_way
                 || backlog_bytes
                     .is_none_or(|bytes| bytes > ALLOWANCES_KEPT * catch_up.allowance_bytes)
         });
     }
 
     /// Whether writes must wait for a follower that is catching up. They never wait for one that is
-    /// silent, or whose disk is full or stalled.
+    /// silent, whose disk is full or stalled, or that is too slow for that to help.
     pub(super) fn must_slow_writes(&mut self) -> bool {
         self.followers().any(|rank| {
             let (now, backlog_bytes) = (self.now, self.backlog_bytes(rank));
             let peer = &mut self.peers[rank];
             let is_able = !peer.is_silent && peer.present(now).is_some_and(|it| it.room.disk);
+            let unsent_bytes = peer.transfer.as_ref().map_or(0, |it| it.unsent_bytes());
             peer.catch_up.as_mut().zip(backlog_bytes).is_some_and(|(catch_up, backlog_bytes)| {
                 let written_bytes = self.node.store().end_offset() - catch_up.offset;
-                catch_up.is_outrun(written_bytes, written_bytes - backlog_bytes, now) && is_able
+                let delivered_bytes = written_bytes - backlog_bytes;
+                let taken_bytes =
+                    catch_up.snapshot_bytes.saturating_sub(unsent_bytes) + delivered_bytes;
+                let has_a_chance = ALLOWANCES_KEPT * taken_bytes >= written_bytes;
+                catch_up.is_outrun(written_bytes, delivered_bytes, now) && is_able && has_a_chance
             })
         })
     }
@@ -175,6 +194,8 @@ mod tests {
             held_index: 0,
             offset: 0,
             began_at,
+            able_at: began_at,
+            snapshot_bytes: 0,
             allowance_bytes: 40_000,
             allowance_lasted: None,
         };

@@ -197,7 +197,9 @@ impl Replica {
         match kind {
             Kind::Heartbeat | Kind::Append if !self.leads() => {
                 self.hear_leader(sender.commit, arrived_at.min(latest_date));
-                self.promises.log_kept_after = sender.handing.log_kept_after;
+                // A restart would load all that is named here, though memory had no room for it.
+                let is_held = |&index: &u64| self.node.store().offset_after(index).is_some();
+                self.promises.log_kept_after = sender.handing.log_kept_after.filter(is_held);
                 if kind == Kind::Append {
                     self.drop_needless_acknowledgement(from, committed_before);
                 }

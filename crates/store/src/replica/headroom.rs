@@ -1,5 +1,5 @@
-//! The memory that a replica holds besides its keys: log for its followers, a snapshot that it is
-//! receiving, and holes. Its server charges the first two to its memory limit, and closes the last.
+//! The memory that a replica holds besides its keys: log for its followers, snapshots on their way,
+//! and holes. Its server bounds the first two for all its replicas together, and closes the last.
 
 use super::Replica;
 use super::message::Standing;
@@ -15,11 +15,24 @@ pub struct Headroom {
     pub is_overdrawn: bool,
     /// The largest snapshot that this replica may receive.
     pub snapshot_bytes_max: u64,
+    /// Its catch-ups hold so much that no other may begin.
+    pub is_crowded: bool,
+    /// What the catch-ups that this replica gives may hold.
+    pub catch_up_bytes_max: u64,
+    /// That is the whole budget, since no other replica's has been wanted for as long.
+    pub is_first_in_line: bool,
 }
 
 impl Default for Headroom {
     fn default() -> Self {
-        Self { is_used_up: false, is_overdrawn: false, snapshot_bytes_max: u64::MAX }
+        Self {
+            is_used_up: false,
+            is_overdrawn: false,
+            snapshot_bytes_max: u64::MAX,
+            is_crowded: false,
+            catch_up_bytes_max: u64::MAX,
+            is_first_in_line: true,
+        }
     }
 }
 
@@ -32,6 +45,13 @@ impl Replica {
     /// The size of the log that it has in memory.
     pub fn log_bytes(&self) -> u64 {
         self.node.store().held_bytes()
+    }
+
+    /// The part of that which it would hold if no follower were behind.
+    pub(crate) fn needed_log_bytes(&self) -> u64 {
+        let log = self.node.store();
+        let unapplied_bytes = log.offset_after(log.applied.index).map(|it| log.end_offset() - it);
+        log.held_bytes().min(unapplied_bytes.unwrap_or(0).max(self.settings.limits.log_tail_bytes))
     }
 
     /// When this changes, its last view keeps items of which it has made copies to close holes.

@@ -62,13 +62,14 @@ impl Replica {
         let rank = members.iter().position(|&member| Some(member) == learner);
         if let Some(rank) = rank.filter(|_| self.leads()) {
             let held = self.last_held_by(LEARNER);
-            let Peer { standing, heard_at, transfer, mut catch_up, .. } =
+            let Peer { standing, heard_at, transfer, mut catch_up, turn, .. } =
                 std::mem::take(&mut self.peers[LEARNER]);
             catch_up.iter_mut().for_each(|catch_up| catch_up.held_index = held);
             if transfer.is_some() {
                 self.progress_of(rank).become_snapshot(held);
             }
-            self.peers[rank] = Peer { standing, heard_at, transfer, catch_up, ..Peer::default() };
+            self.peers[rank] =
+                Peer { standing, heard_at, transfer, catch_up, turn, ..Peer::default() };
         }
         self.forget(LEARNER);
     }

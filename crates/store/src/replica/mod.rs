@@ -38,6 +38,7 @@
 //! | `headroom` | the memory that it holds besides its keys |
 //! | `transfer`, `outgoing`, `incoming` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
+//! | `budget` | putting both off while its server has no memory for them |
 //! | `succession` | going on with both when the leader changes |
 //! | `volatile` | what a replica that keeps no keys on disk does in place of saving them |
 //! | `renewal` | beginning a volatile shard again, empty, where a durable one would stop |
@@ -47,6 +48,7 @@
 
 mod admission;
 mod ancestry;
+mod budget;
 mod catch_up;
 mod clock;
 mod confirmation;
@@ -346,6 +348,7 @@ impl Replica {
         self.renew_if_due();
         self.hold_recovery_election_if_needed();
         self.report_usage();
+        self.keep_within_budget();
         self.tend_transfers();
         self.tend_incoming();
         self.snapshot_if_due();

@@ -11,7 +11,8 @@ use bytes::Bytes;
 
 use super::message::{Chunk, TransferId};
 use crate::state::{Chunks, Wants};
-use crate::{Snapshot, Time};
+use crate::table::Mark;
+use crate::{Snapshot, Table, Time};
 
 /// A transfer between replicas that hear each other is given up if no chunk gets through for this
 /// long. On a slow link each waits behind those of all the other shards.
@@ -28,6 +29,8 @@ const CHUNK_BYTES_MAX: usize = 64 << 10;
 pub(super) struct Outgoing {
     pub(super) id: TransferId,
     pub(super) is_large: bool,
+    mark: Mark,
+    sent_bytes: u64,
     rest: Chunks,
     /// What is left of a chunk that was too large.
     uncut: Bytes,
@@ -51,6 +54,8 @@ impl Outgoing {
         Self {
             id,
             is_large,
+            mark: snapshot.state.table.mark(),
+            sent_bytes: 0,
             rest: Chunks::new(snapshot),
             uncut: Bytes::new(),
             taken: 0,
@@ -63,6 +68,16 @@ impl Outgoing {
             resend_at: now + RESEND_AFTER,
             answered_at: now,
         }
+    }
+
+    /// At most. It holds no other items.
+    pub(super) fn unsent_bytes(&self) -> u64 {
+        if self.rest.has_ended() { 0 } else { self.mark.size_bytes.saturating_sub(self.sent_bytes) }
+    }
+
+    /// At most how much of that is no longer in the shard's `table`.
+    pub(super) fn replaced_bytes(&self, table: &Table) -> u64 {
+        table.bytes_gone_since(&self.mark).min(self.unsent_bytes())
     }
 
     pub(super) fn has_stalled(&self, now: Time) -> bool {
@@ -137,6 +152,7 @@ impl Outgoing {
             self.uncut = self.rest.next().unwrap_or_default().into();
         }
         let part = self.uncut.split_to(self.uncut.len().min(CHUNK_BYTES_MAX));
+        self.sent_bytes += part.len() as u64;
         if !part.is_empty() {
             self.untaken.push_back((part, !self.uncut.is_empty(), now));
         }

@@ -1,6 +1,7 @@
 //! What a replica knows of another.
 
 use super::admission::Incarnation;
+use super::budget::Turn;
 use super::catch_up::CatchUp;
 use super::clock::Anchor;
 use super::exchange::Letter;
@@ -60,6 +61,7 @@ pub(super) struct Peer {
     pub(super) is_snapshot_due: bool,
     pub(super) transfer: Option<Outgoing>,
     pub(super) catch_up: Option<CatchUp>,
+    pub(super) turn: Turn,
     /// Where our log ended, and when, as it began its present round of catching up.
     pub(super) round: Option<(u64, Time)>,
     /// At the last beat it had just finished a short round, or is far and was prompt with the next.

@@ -37,6 +37,7 @@ impl Replica {
             let is_far_behind = |bytes| bytes > self.settings.limits.log_for_absent_bytes;
             if !self.has_led_for(GIVE_UP_AFTER)
                 && self.peers[rank].catch_up.is_none()
+                && !self.peers[rank].turn.is_paused(self.now)
                 && let Some(held) = self.index_to_go_on_from(rank)
                 && self.inherited_log().is_some_and(|kept| kept <= held)
                 && self.bytes_to_keep_after(held).is_some_and(is_far_behind)

@@ -40,6 +40,7 @@ impl Replica {
         for to in self.followers() {
             if std::mem::take(&mut self.peers[to].is_snapshot_due)
                 && self.leads()
+                && !self.peers[to].turn.is_paused(self.now)
                 && self.is_within_reach(to, self.state.summary.index)
                 && !self.goes_on_without_snapshot(to)
             {
@@ -49,19 +50,22 @@ impl Replica {
         }
     }
 
-    /// Sends none if it is large, and the peer's server is being sent another.
+    /// Sends none if the budget has no room, or if it is large and the peer's server is being sent
+    /// another.
     pub(super) fn send_snapshot(&mut self, to: usize) {
         let is_large = self.state.table.memory_bytes() > self.settings.limits.log_for_absent_bytes;
         let peer = &self.peers[to];
         let is_busy =
             peer.standing.is_some_and(|it| self.transfers.busy_servers.contains(&it.member.server));
-        if is_large && is_busy {
+        if is_large && is_busy || self.headroom.is_crowded || peer.turn.is_paused(self.now) {
             return;
         }
         if self.leads() {
             self.begin_catch_up(to, self.state.summary.index);
             // The peer may be lost just as it has this. The pin vouches for it when it is back.
             self.add_doubt(self.state.summary.index);
+        } else {
+            self.peers[to].turn.begin(self.now);
         }
         self.transfers.started += 1;
         let transfer = TransferId { term: self.term(), number: self.transfers.started };

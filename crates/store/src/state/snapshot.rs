@@ -115,6 +115,10 @@ impl Chunks {
         self.offers.handle_wants(wants);
     }
 
+    pub(crate) fn has_ended(&self) -> bool {
+        self.pieces.is_none()
+    }
+
     pub(crate) fn offers_answered(&self) -> u64 {
         self.offers.answered
     }

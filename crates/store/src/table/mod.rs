@@ -32,18 +32,27 @@ pub struct Table {
     /// Shared by all that were cloned from one new table.
     origin: Arc<()>,
     sizes: Arc<Sizes>,
-    /// Since that was last asked.
+    /// Of all the items that were ever put in.
     written_bytes: u64,
+    /// The same, when that was last taken.
+    taken_bytes: u64,
     /// How many items it has copied to close holes.
     copies: u64,
+}
+
+/// How a table stood when a clone of it was taken. It holds none of the items.
+pub(crate) struct Mark {
+    origin: Arc<()>,
+    pub(crate) size_bytes: u64,
+    written_bytes: u64,
 }
 
 impl Table {
     /// An empty one. `seed` should be random, so that clients cannot choose keys that collide.
     /// Replicas need not agree on it.
     pub fn new(seed: u64) -> Self {
-        let (keys, origin, sizes, written_bytes, copies) = Default::default();
-        Self { trie: Trie::new(seed), keys, origin, sizes, written_bytes, copies }
+        let (keys, origin, sizes, written_bytes, taken_bytes, copies) = Default::default();
+        Self { trie: Trie::new(seed), keys, origin, sizes, written_bytes, taken_bytes, copies }
     }
 
     /// What it was made with.
@@ -140,8 +149,22 @@ impl Table {
         self.trie.memory_bytes()
     }
 
+    pub(crate) fn mark(&self) -> Mark {
+        let (origin, written_bytes) = (Arc::clone(&self.origin), self.written_bytes);
+        Mark { origin, size_bytes: self.memory_bytes(), written_bytes }
+    }
+
+    /// At most how much of what it had at `mark` is gone, and so takes memory for the clone alone.
+    pub(crate) fn bytes_gone_since(&self, mark: &Mark) -> u64 {
+        if !Arc::ptr_eq(&self.origin, &mark.origin) {
+            return mark.size_bytes;
+        }
+        let added_bytes = self.written_bytes.saturating_sub(mark.written_bytes);
+        (mark.size_bytes + added_bytes).saturating_sub(self.memory_bytes()).min(mark.size_bytes)
+    }
+
     pub(crate) fn take_written_bytes(&mut self) -> u64 {
-        std::mem::take(&mut self.written_bytes)
+        self.written_bytes - std::mem::replace(&mut self.taken_bytes, self.written_bytes)
     }
 
     pub(crate) fn copies(&self) -> u64 {

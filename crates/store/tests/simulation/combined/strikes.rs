@@ -268,6 +268,10 @@ fn burden(World { servers, network, random, .. }: &mut World, index: usize, stri
                 is_used_up,
                 is_overdrawn: is_used_up,
                 snapshot_bytes_max,
+                is_crowded: span.as_millis() == 100,
+                // From less than one snapshot to a few.
+                catch_up_bytes_max: 20 * span.as_millis() as u64,
+                is_first_in_line: is_used_up,
             });
         }
         Strike::FailSnapshots => server.fails_snapshots = true,
