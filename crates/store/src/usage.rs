@@ -23,10 +23,10 @@ pub(crate) fn headroom_bytes(limit_bytes: u64) -> u64 {
         .clamp(limit_bytes.clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES_SMALL), HEADROOM_BYTES)
 }
 
-/// What all the catch-ups that a server gives may hold, while it receives none. With its keys and
-/// its other logs that is twice the limit, and the allocator needs the rest.
+/// What all the catch-ups that a server gives may hold, while it receives none. Of three times the
+/// limit, the allocator and the snapshots that are being saved need the rest.
 fn catch_up_budget_bytes(limit_bytes: u64) -> u64 {
-    (limit_bytes - (headroom_bytes(limit_bytes) / 2).min(limit_bytes)).max(HEADROOM_BYTES_MIN)
+    (limit_bytes / 3 * 2).max(HEADROOM_BYTES_MIN)
 }
 
 /// The memory of some replicas.
@@ -46,7 +46,7 @@ impl Footprint {
     const NONE: Self = Self { key_bytes: 0, log_bytes: 0, spare_log_bytes: 0, incoming_bytes: 0 };
 
     fn bytes_over(self, limit_bytes: u64) -> u64 {
-        (self.key_bytes + self.log_bytes).saturating_sub(limit_bytes)
+        (self.key_bytes + self.log_bytes + self.incoming_bytes).saturating_sub(limit_bytes)
     }
 
     fn combine(&mut self, other: Self, operation: fn(u64, u64) -> u64) {
@@ -68,10 +68,12 @@ pub struct Usage {
     pub catching_up: u64,
     /// The servers to which they are sending a large snapshot, once for each.
     pub snapshot_recipients: Vec<u32>,
-    /// What they hold for the catch-ups that they give.
+    /// What they hold for the catch-ups that they give, and for the read copies that they fill.
     pub catch_up_bytes: u64,
     /// For each that gives one, since when that has been wanted.
     pub catch_ups: Vec<Time>,
+    /// The writes that wait for their answers.
+    pub waiting_bytes: u64,
 }
 
 impl Usage {
@@ -83,6 +85,7 @@ impl Usage {
         snapshot_recipients: Vec::new(),
         catch_up_bytes: 0,
         catch_ups: Vec::new(),
+        waiting_bytes: 0,
     };
 
     /// That of one replica.
@@ -101,8 +104,9 @@ impl Usage {
             volatile,
             catching_up: (replica.is_catching_up() || replica.was_disk_slow()).into(),
             snapshot_recipients: replica.snapshot_recipients().collect(),
-            catch_up_bytes: replica.catch_up_bytes(),
+            catch_up_bytes: replica.catch_up_bytes() + replica.fill_bytes(),
             catch_ups: replica.catch_up_wanted_since().into_iter().collect(),
+            waiting_bytes: replica.waiting_bytes(),
         }
     }
 
@@ -114,6 +118,7 @@ impl Usage {
         self.snapshot_recipients.extend(&more.snapshot_recipients);
         self.catch_up_bytes += more.catch_up_bytes;
         self.catch_ups.extend(&more.catch_ups);
+        self.waiting_bytes += more.waiting_bytes;
     }
 
     pub(crate) fn remove(&mut self, part: &Self) {
@@ -123,6 +128,7 @@ impl Usage {
         remove_each(&mut self.snapshot_recipients, &part.snapshot_recipients);
         self.catch_up_bytes -= part.catch_up_bytes;
         remove_each(&mut self.catch_ups, &part.catch_ups);
+        self.waiting_bytes -= part.waiting_bytes;
     }
 
     /// How much of the memory limit is wanted for other things than volatile keys.
@@ -153,15 +159,21 @@ impl Usage {
         // Two servers that each wait for the other's snapshots must still send some.
         let budget_bytes = catch_up_budget_bytes(limit_bytes);
         let budget_bytes = budget_bytes.saturating_sub(self.incoming_bytes()).max(budget_bytes / 4);
+        // Volatile keys do not make way for log that may never be needed, so they count here.
+        let over_bytes = (self.key_bytes() + passing_bytes).saturating_sub(limit_bytes);
+        // Such log makes way for catch-ups, but followers that are in step need a little of it.
+        let spare_bytes_max =
+            budget_bytes.saturating_sub(self.catch_up_bytes).max(headroom_bytes / 8);
+        let is_displaced = self.catch_up_bytes > 0 && counted.spare_log_bytes > spare_bytes_max;
         Headroom {
-            // Volatile keys do not make way for log that may never be needed, so they count here.
-            is_used_up: (self.key_bytes() + passing_bytes).saturating_sub(limit_bytes)
-                > headroom_bytes / 2,
-            // They make way only once the other logs have all of it, and that takes a moment.
+            is_used_up: over_bytes > headroom_bytes / 2 || is_displaced,
+            // Volatile keys make way only once the other logs have all of it, and that takes a moment.
             is_overdrawn: is_to_blame && counted.bytes_over(limit_bytes) > headroom_bytes / 4 * 5,
             snapshot_bytes_max: limit_bytes
                 .saturating_add(HEADROOM_BYTES)
                 .saturating_sub(counted.incoming_bytes - own.incoming_bytes()),
+            waiting_bytes_max: (headroom_bytes / 2)
+                .saturating_sub(self.waiting_bytes - own.waiting_bytes),
             ..self.share_of_catch_ups(budget_bytes, own)
         }
     }
@@ -197,10 +209,12 @@ impl Usage {
         counted
     }
 
-    /// Whether durable replicas may grow. Volatile ones evict instead.
+    /// Whether durable replicas may grow. Volatile ones evict instead. Snapshots on their way in
+    /// have a bound of their own, and refusing writes would not make them smaller.
     pub(crate) fn has_durable_room(&self, limit_bytes: u64) -> bool {
-        self.durable.key_bytes < limit_bytes
-            && self.durable.bytes_over(limit_bytes) <= headroom_bytes(limit_bytes)
+        let lasting = Footprint { incoming_bytes: 0, ..self.durable };
+        lasting.key_bytes < limit_bytes
+            && lasting.bytes_over(limit_bytes) <= headroom_bytes(limit_bytes)
     }
 }
 

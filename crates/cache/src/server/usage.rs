@@ -36,6 +36,7 @@ pub(super) struct SharedUsage {
     snapshot_recipients: ArcSwap<Vec<u32>>,
     catch_up_bytes: AtomicU64,
     catch_ups: ArcSwap<Vec<Time>>,
+    waiting_bytes: AtomicU64,
 }
 
 fn store_if_changed<T: Clone + PartialEq>(shared: &ArcSwap<Vec<T>>, list: &[T]) {
@@ -52,6 +53,7 @@ impl SharedUsage {
         store_if_changed(&self.snapshot_recipients, &usage.snapshot_recipients);
         self.catch_up_bytes.store(usage.catch_up_bytes, Relaxed);
         store_if_changed(&self.catch_ups, &usage.catch_ups);
+        self.waiting_bytes.store(usage.waiting_bytes, Relaxed);
     }
 
     pub(super) fn load(&self) -> Usage {
@@ -62,6 +64,7 @@ impl SharedUsage {
             snapshot_recipients: self.snapshot_recipients.load().to_vec(),
             catch_up_bytes: self.catch_up_bytes.load(Relaxed),
             catch_ups: self.catch_ups.load().to_vec(),
+            waiting_bytes: self.waiting_bytes.load(Relaxed),
         }
     }
 }

@@ -66,6 +66,21 @@ fn hot_cluster() -> (Cluster, Cache, Session) {
     (cluster, cache, session)
 }
 
+#[test]
+fn the_reads_of_a_hot_key_share_one_copy_of_its_value() {
+    let (cluster, cache, session) = hot_cluster();
+    heat(&cache, &session);
+    wait_until("two reads of a page have the same bytes", || {
+        let mut page = cluster.client().page();
+        let reads = [(); 8].map(|()| session.get_in(&mut page, KEYS[0].as_bytes()));
+        block_on(page.all());
+        let found = reads.map(|read| page.take(read).outcome.into_result().ok().flatten());
+        let values = Vec::from_iter(found.iter().flatten().map(|it| it.item().value));
+        assert!(values.iter().all(|value| *value == [1; VALUE_BYTES]));
+        values.windows(2).any(|pair| std::ptr::eq(pair[0], pair[1]))
+    });
+}
+
 /// One client, whose every call is recorded.
 struct Witness<'a> {
     client: u32,

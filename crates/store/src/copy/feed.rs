@@ -133,6 +133,8 @@ pub(crate) struct Feeding {
     feed: Arc<Feed>,
     unfed: Vec<Entry>,
     hits_due_at: Time,
+    /// As of the last [`Self::charge_fills`].
+    fill_bytes: u64,
 }
 
 impl Feeding {
@@ -177,6 +179,17 @@ impl Feeding {
             state.table.warm(&places, summary.age);
             places.into_iter().for_each(|place| own_hits.add_place(place));
         }
+    }
+
+    pub(crate) fn fill_bytes(&self) -> u64 {
+        self.fill_bytes
+    }
+
+    /// Counts the replaced values that its fills keep, and gives one up if they pass `bytes_max`.
+    pub(crate) fn charge_fills(&mut self, table: &Table, bytes_max: u64) -> Option<Table> {
+        let ended;
+        (self.fill_bytes, ended) = self.feed.fills.charge(table, bytes_max)?;
+        ended
     }
 
     /// Takes the snapshots that copies have asked for, and returns the tables of those that ended.

@@ -72,6 +72,18 @@ impl Fills {
         ended.filter_map(|fill| Some(fill.sending?.table)).collect()
     }
 
+    /// What the fills keep of values that `table` no longer has, unless another thread has the lock.
+    /// If that is over `bytes_max`, the latest fill is given up, and its table is returned too.
+    pub(super) fn charge(&self, table: &Table, bytes_max: u64) -> Option<(u64, Option<Table>)> {
+        let mut fills = self.0.try_lock().ok()?;
+        let total_bytes = |fills: &[Fill]| -> u64 {
+            let sent = fills.iter().filter_map(|fill| fill.sending.as_ref());
+            sent.map(|it| table.bytes_gone_since(&it.table.mark())).sum()
+        };
+        let ended = if total_bytes(&fills) > bytes_max { fills.pop() } else { None };
+        Some((total_bytes(&fills), ended.and_then(|fill| Some(fill.sending?.table))))
+    }
+
     fn answer(&self, WantPart { fill_id: id, number, .. }: WantPart, now: Time) -> Vec<u8> {
         let Ok(mut fills) = self.0.try_lock() else { return encode(&Part::Later) };
         let Some(fill) = fills.iter_mut().find(|fill| fill.id == id) else {

@@ -22,6 +22,11 @@ impl Replica {
         self.feeding.as_ref().map(|feeding| feeding.feed())
     }
 
+    /// The replaced values that it keeps for the copies that it is filling.
+    pub(crate) fn fill_bytes(&self) -> u64 {
+        self.feeding.as_ref().map_or(0, |feeding| feeding.fill_bytes())
+    }
+
     pub(super) fn tend_feed(&mut self) {
         let Some(mut feeding) = self.feeding.take() else { return };
         let (now, until) = (self.now, self.readable_until());
@@ -32,6 +37,11 @@ impl Replica {
         feeding.publish((&self.state, hits), self.lineage(), time, kept_bytes);
         let state = (now < until).then_some((&self.state, self.promises.epoch));
         feeding.tend_fills(state, now).into_iter().for_each(|table| self.let_go(table));
+        // A read copy can be done without, so it keeps no voter's catch-up from beginning.
+        let bytes_max = if self.headroom.is_crowded { kept_bytes } else { u64::MAX };
+        if let Some(table) = feeding.charge_fills(&self.state.table, bytes_max) {
+            self.let_go(table);
+        }
         self.feeding = Some(feeding);
     }
 }

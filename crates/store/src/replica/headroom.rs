@@ -21,6 +21,8 @@ pub struct Headroom {
     pub catch_up_bytes_max: u64,
     /// That is the whole budget, since no other replica's has been wanted for as long.
     pub is_first_in_line: bool,
+    /// What the writes that wait for its answer may take.
+    pub waiting_bytes_max: u64,
 }
 
 impl Default for Headroom {
@@ -32,6 +34,7 @@ impl Default for Headroom {
             is_crowded: false,
             catch_up_bytes_max: u64::MAX,
             is_first_in_line: true,
+            waiting_bytes_max: u64::MAX,
         }
     }
 }
@@ -52,6 +55,16 @@ impl Replica {
         let log = self.node.store();
         let unapplied_bytes = log.offset_after(log.applied.index).map(|it| log.end_offset() - it);
         log.held_bytes().min(unapplied_bytes.unwrap_or(0).max(self.settings.limits.log_tail_bytes))
+    }
+
+    pub(crate) fn waiting_bytes(&self) -> u64 {
+        self.serving.write_bytes as u64
+    }
+
+    /// Each shard may have a little waiting, so that those which are stuck do not stop the others.
+    pub(super) fn has_room_to_wait(&self) -> bool {
+        self.waiting_bytes()
+            <= self.headroom.waiting_bytes_max.max(self.settings.limits.log_tail_bytes)
     }
 
     /// When this changes, its last view keeps items of which it has made copies to close holes.

@@ -146,6 +146,9 @@ impl Replica {
 
     /// As leader, whether the shard's disks and memory can take these writes.
     pub(super) fn check_room(&self, writes: &[Write]) -> Result<(), Refusal> {
+        if !self.has_room_to_wait() {
+            return Err(Refusal::Overloaded);
+        }
         let lacks_space = self.lacks_space();
         // A full shard has more than its quota, so its backup would not fit in that.
         let restores = || writes.iter().all(|it| matches!(it.change, Change::Restore(_)));

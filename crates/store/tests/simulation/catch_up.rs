@@ -57,6 +57,11 @@ impl Load {
         }
     }
 
+    /// How many writes it has sent, and how many are saved.
+    pub(crate) fn counts(&self, world: &World) -> [u64; 2] {
+        [self.sent, saved(world)]
+    }
+
     /// Runs until `done`. Returns the share of the writes that were saved meanwhile.
     pub(crate) fn run_until(
         &mut self,

@@ -54,6 +54,8 @@ pub(crate) struct Speeds {
 pub(crate) struct Network {
     /// With them, envelopes stay in order, as on a real link. Without them, size costs no time.
     pub(crate) speeds: Option<Speeds>,
+    /// A server with speeds of its own.
+    pub(crate) slow_server: Option<(usize, Speeds)>,
     /// By server, and whether it is for snapshots.
     busy_until: BTreeMap<(usize, bool), Time>,
     /// The chance of each kind of harm to a packet.
@@ -76,7 +78,8 @@ pub(crate) struct Network {
 impl Network {
     /// When an envelope of this size has been sent in full.
     pub(crate) fn pace(&mut self, to: usize, envelope: &Envelope, bytes: usize, now: Time) -> Time {
-        let (is_snapshot, bytes_per_ms) = match (self.speeds, envelope.urgency()) {
+        let own_speeds = self.slow_server.filter(|it| it.0 == to).map(|it| it.1);
+        let (is_snapshot, bytes_per_ms) = match (own_speeds.or(self.speeds), envelope.urgency()) {
             (Some(speeds), Urgency::Entries) => (false, speeds.entries_bytes_per_ms),
             (Some(speeds), Urgency::Snapshot) => (true, speeds.snapshot_bytes_per_ms),
             _ => return now,

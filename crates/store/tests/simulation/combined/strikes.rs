@@ -272,6 +272,7 @@ fn burden(World { servers, network, random, .. }: &mut World, index: usize, stri
                 // From less than one snapshot to a few.
                 catch_up_bytes_max: 20 * span.as_millis() as u64,
                 is_first_in_line: is_used_up,
+                waiting_bytes_max: 0,
             });
         }
         Strike::FailSnapshots => server.fails_snapshots = true,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::{Latest, Time, Write, WriteRequest};
+use oncue_store::{Headroom, Latest, Time, Write, WriteRequest};
 
 use super::Copies;
 use crate::network::Packet;
@@ -89,6 +89,30 @@ fn a_large_shard_is_filled_at_its_pace_through_losses_while_it_is_written_to() {
     assert_eq!(world.copies.readable_views(world.now).count(), 0, "5 MB take half a second");
     world.await_copies();
     assert_eq!(world.copies.servers[0].holder.counts().fills, 1);
+}
+
+#[test]
+fn a_fill_is_charged_for_the_values_that_it_keeps_and_gives_way_to_the_voters() {
+    let mut world = World::new(1, 3);
+    let overwrite = |world: &mut World, keys| {
+        for first in (0..keys).step_by(50) {
+            set(world, first..first + 50, 1_000);
+            world.run_ms(20);
+        }
+    };
+    overwrite(&mut world, 5_000);
+    world.copies = Copies::new(1, 1, true);
+    let held_bytes = |world: &mut World| -> u64 {
+        (0..3).map(|rank| oncue_store::Usage::of(world.replica(rank)).catch_up_bytes).sum()
+    };
+    overwrite(&mut world, 500);
+    assert!(held_bytes(&mut world) > 300_000);
+    let crowded = Headroom { is_crowded: true, ..Headroom::default() };
+    (0..3).for_each(|rank| world.replica(rank).set_headroom(crowded));
+    world.run_ms(50);
+    assert!(held_bytes(&mut world) < 10_000);
+    (0..3).for_each(|rank| world.replica(rank).set_headroom(Headroom::default()));
+    world.await_copies();
 }
 
 #[test]
