@@ -26,6 +26,9 @@ use crate::wire::REPLICATE;
 
 const _: () = assert!(NOTE_BYTES_MAX <= oncue::NOTE_BYTES_MAX);
 
+/// Too short for much to be queued meanwhile.
+const QUEUE_SHARING_INTERVAL: Duration = Duration::from_millis(10);
+
 /// How a link's calls have ended, since it was last told.
 struct CallEnds {
     /// Each call's token, whether its frame was delivered, and when it ended.
@@ -109,6 +112,7 @@ pub(super) struct Links {
     /// By engine, what this turn's frames have brought.
     incoming: Vec<Parcel<Arrival>>,
     due_at: Time,
+    queues_shared_at: Time,
 }
 
 impl Driven for Links {
@@ -143,6 +147,7 @@ impl Links {
             snapshot_pace: SnapshotPace::default(),
             incoming: shared.inboxes.iter().map(|_| Parcel::default()).collect(),
             due_at: Time::MAX,
+            queues_shared_at: Time::ZERO,
         })
     }
 
@@ -196,6 +201,11 @@ impl Links {
             self.prune(|server| holdings.iter().any(|it| it.involves(server)));
         }
         let count = self.shared.links.outgoing.len();
+        if count > 0 && self.queues_shared_at + QUEUE_SHARING_INTERVAL <= now {
+            self.queues_shared_at = now;
+            let backed_up = self.peers.iter().filter(|peer| peer.link.is_backed_up()).count();
+            self.peers.iter_mut().for_each(|peer| peer.link.share_queue_with(backed_up));
+        }
         for _ in 0..count {
             let Some(parcel) = self.shared.links.outgoing.pop() else { break };
             for (label, envelope) in parcel.iter() {

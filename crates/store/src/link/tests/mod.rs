@@ -128,6 +128,19 @@ fn a_heartbeat_overtakes_a_large_envelope_which_arrives_whole_or_not_at_all() {
 }
 
 #[test]
+fn the_links_to_many_slow_servers_queue_no_more_than_that_to_one() {
+    let queued_mib = |backed_up| {
+        let mut link = Link::new(1, 7);
+        for _ in 0..40 {
+            link.share_queue_with(backed_up);
+            link.push_with((Urgency::Entries, true), (1, 0), |it| it.extend(vec![0; 1 << 20]));
+        }
+        40 - link.take_dropped()
+    };
+    assert_eq!([1, 8, 1000].map(queued_mib), [32, 4, 2]);
+}
+
+#[test]
 fn a_server_that_is_away_gets_one_frame_at_a_time_until_it_takes_one() {
     let mut pair = Pair::new();
     let first = pair.send(Urgency::Entries, b"a");
