@@ -324,6 +324,10 @@ impl Replica {
         self.campaign_if_due();
         self.move_if_ready();
         self.admit_newcomers();
+        // An entry sweeps only so many expired keys, and those that are left count against quotas.
+        if self.state.table.earliest_expiry_ms() <= self.state.summary.time_ms {
+            self.tick_if_due();
+        }
         self.evict_if_due();
         self.tend_rounds();
         self.drain_library();
