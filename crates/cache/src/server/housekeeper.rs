@@ -67,7 +67,7 @@ impl Housekeeper {
             let counted_max = if slot.is_readable() { u64::MAX } else { data_bytes };
             Sizes { data_bytes, snapshot_bytes: disk.snapshot_bytes(slot.id).min(counted_max) }
         }));
-        let verdict = disk.judge(&sizes);
+        let verdict = disk.judge(&sizes, &shared.disk_verdict.load());
         shared.disk_verdict.store(Arc::new(verdict));
 
         let (oldest, open) = disk.log.files().into_inner();

@@ -50,6 +50,8 @@ pub(in crate::server) struct Verdict {
     pub(in crate::server) is_urgent: bool,
     /// What snapshots and more log could take, if all that can be shed were gone.
     pub(in crate::server) usable_bytes: u64,
+    /// What the log and the snapshots may take together.
+    pub(in crate::server) allowed_bytes: u64,
 }
 
 impl Verdict {
@@ -60,11 +62,12 @@ impl Verdict {
         is_urgent: false,
         // Nothing may be deleted on the strength of a disk that has not been looked at.
         usable_bytes: 0,
+        allowed_bytes: 0,
     };
 }
 
 impl Usage<'_> {
-    pub(in crate::server) fn judge(&self) -> Verdict {
+    pub(in crate::server) fn judge(&self, last: &Verdict) -> Verdict {
         let sum = |part: fn(&Sizes) -> u64| self.replicas.iter().map(part).sum::<u64>();
         let largest = self.replicas.iter().map(|it| it.data_bytes).max().unwrap_or(0);
         let waste = self.log_bytes + sum(|it| it.snapshot_bytes.saturating_sub(it.data_bytes));
@@ -72,15 +75,20 @@ impl Usage<'_> {
         let needless = self.log_bytes
             + sum(|it| it.snapshot_bytes.saturating_sub(it.data_bytes + HISTORY_BYTES_MAX));
         let waste_max = sum(|it| it.data_bytes) * 3 / 2 - largest + WASTE_BYTES_MIN;
+        // Deletes cut the allowance at once, but the files shrink only as snapshots are written. So
+        // it follows them down, and meanwhile no write is refused that would have fitted before.
+        let taken = self.log_bytes + sum(|it| it.snapshot_bytes);
+        let allowed_bytes =
+            (taken - needless + waste_max).max(last.allowed_bytes.min(taken + WASTE_BYTES_MIN));
         // Only snapshots let the log go, so there must always be room for one of every shard.
         let held_back = sum(|it| it.data_bytes.saturating_sub(it.snapshot_bytes))
             + largest.saturating_sub(self.draft_bytes);
         let has_room = self.free_bytes >= held_back + self.reserve_bytes;
         let intake = if self.free_bytes < held_back + self.reserve_bytes / 2 {
             Intake::Needed
-        } else if needless > waste_max {
+        } else if taken > allowed_bytes {
             Intake::Nothing
-        } else if needless + MARGIN_BYTES > waste_max {
+        } else if taken + MARGIN_BYTES > allowed_bytes {
             Intake::Sparing
         } else {
             Intake::All
@@ -98,6 +106,7 @@ impl Usage<'_> {
             excess_bytes,
             is_urgent: excess_bytes > waste_max / 8,
             usable_bytes,
+            allowed_bytes,
         }
     }
 }
@@ -109,7 +118,8 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     fn judge(replicas: &[Sizes], log_bytes: u64, draft_bytes: u64, free_bytes: u64) -> Verdict {
-        Usage { replicas, log_bytes, draft_bytes, free_bytes, reserve_bytes: 64 * MIB }.judge()
+        Usage { replicas, log_bytes, draft_bytes, free_bytes, reserve_bytes: 64 * MIB }
+            .judge(&Verdict::AMPLE)
     }
 
     #[test]
@@ -136,6 +146,24 @@ mod tests {
             judge(&replicas, 16 * MIB, 0, 10_000 * MIB).intake
         };
         assert_eq!([300 << 10, 2 * MIB].map(intake), [Intake::All, Intake::Nothing]);
+    }
+
+    #[test]
+    fn a_flush_refuses_no_write_and_the_allowance_follows_the_files_down() {
+        let mut last = Verdict::AMPLE;
+        let mut intake = |data_mib: u64, snapshot_mib: u64, log_mib: u64| {
+            let sizes = [(data_mib, snapshot_mib), (500, 500)];
+            let replicas =
+                &sizes.map(|it| Sizes { data_bytes: it.0 * MIB, snapshot_bytes: it.1 * MIB });
+            let (log_bytes, free_bytes) = (log_mib * MIB, 10_000 * MIB);
+            last = Usage { replicas, log_bytes, draft_bytes: 0, free_bytes, reserve_bytes: 0 }
+                .judge(&last);
+            last.intake
+        };
+        let steps = [intake(1_000, 1_000, 700), intake(0, 1_000, 700), intake(0, 0, 720)];
+        assert_eq!(steps, [Intake::All; 3]);
+        assert_eq!([intake(0, 0, 921), intake(0, 0, 10)], [Intake::Nothing, Intake::All]);
+        assert_eq!(intake(0, 0, 451), Intake::Nothing);
     }
 
     #[test]

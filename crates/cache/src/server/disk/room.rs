@@ -26,7 +26,7 @@ impl Disk {
     }
 
     /// Also gives up the spare file, or takes it back.
-    pub(in crate::server) fn judge(&self, replicas: &[Sizes]) -> Verdict {
+    pub(in crate::server) fn judge(&self, replicas: &[Sizes], last: &Verdict) -> Verdict {
         let (log, reserve_bytes) = (self.folder.join("log"), self.reserve_bytes);
         let spare = fs::metadata(self.folder.join(SPARE)).map_or(0, |file| file.blocks() * 512);
         let owed_bytes = (reserve_bytes / 2).saturating_sub(spare);
@@ -37,7 +37,7 @@ impl Disk {
             free_bytes: self.free_bytes().saturating_sub(owed_bytes),
             reserve_bytes,
         };
-        let verdict = usage.judge();
+        let verdict = usage.judge(last);
         if verdict.has_room && owed_bytes > 0 {
             // A file system that cannot set blocks aside goes without.
             let _ = take_spare(&self.folder, reserve_bytes / 2);
