@@ -282,7 +282,7 @@ pub(super) fn keep(shared: &Shared, keeper: &Mutex<Keeper>) {
         if let Err(error) = keeper.lock().revive() {
             exit(&format!("cannot load a replica that has panicked ({error})"));
         }
-        shared.scans.forget_old();
+        shared.scans.forget_old(shared);
         let next_at = Instant::now() + REVIVAL_INTERVAL;
         while Instant::now() < next_at && !shared.is_stopping() {
             let is_sharing = keeper.lock().share_memory();

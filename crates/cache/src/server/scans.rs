@@ -8,6 +8,7 @@ use oncue::Failure;
 use oncue_store::{Holds, ScanCursor, ScanPart, Seen, Time, View};
 use parking_lot::Mutex;
 
+use super::shared::Shared;
 use super::slot::Slot;
 use crate::wire::ScanRequest;
 
@@ -18,8 +19,9 @@ const LINGER: Duration = Duration::from_secs(2);
 
 /// By the shard's id and the scan's, each view and until when it is kept.
 #[derive(Default)]
-pub(super) struct Scans(Mutex<BTreeMap<(u64, u64), Kept>>);
+pub(super) struct Scans(Mutex<BTreeMap<Key, Kept>>);
 
+type Key = (u64, u64);
 type Kept = (Arc<View>, Time);
 
 impl Scans {
@@ -49,9 +51,44 @@ impl Scans {
     }
 
     /// This may free a whole table, so it is not for a core.
-    pub(super) fn forget_old(&self) {
-        let now = crate::now();
-        let old = Vec::from_iter(self.0.lock().extract_if(.., |_, (_, until)| *until <= now));
-        drop(old);
+    pub(super) fn forget_old(&self, shared: &Shared) {
+        let (now, mut scans) = (crate::now(), self.0.lock());
+        let mut old = Vec::from_iter(scans.extract_if(.., |_, (_, until)| *until <= now));
+        let weigh = |(&key, (view, until)): (&Key, &Kept)| {
+            let slot = shared.find(key.0);
+            let latest = slot.and_then(|it| shared.with_slot(it, |slot| slot.view.load_full())?);
+            (*until, key, view.bytes_replaced_in(latest.as_deref()))
+        };
+        let excess = excess(scans.iter().map(weigh).collect(), shared.memory_limit_bytes);
+        old.extend(excess.iter().filter_map(|key| scans.remove_entry(key)));
+        drop(scans);
+    }
+}
+
+/// The scans that must go for the rest to keep no more than `bytes_max`, those first that would end
+/// first. Each shard keeps one, so a lone backup is never cut off, however slowly it is read.
+fn excess(mut scans: Vec<(Time, Key, u64)>, bytes_max: u64) -> Vec<Key> {
+    scans.sort_unstable();
+    let (mut total_bytes, mut excess) = (scans.iter().map(|it| it.2).sum::<u64>(), Vec::new());
+    for (at, &(_, key, bytes)) in scans.iter().enumerate() {
+        if total_bytes > bytes_max && scans[at + 1..].iter().any(|it| it.1.0 == key.0) {
+            total_bytes -= bytes;
+            excess.push(key);
+        }
+    }
+    excess
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn further_scans_of_a_shard_are_forgotten_once_all_keep_more_than_the_limit() {
+        let scans = [(3, (1, 1)), (1, (1, 2)), (2, (1, 3)), (0, (2, 4))];
+        let scans = scans.map(|(until, key)| (Time::from_secs(until), key, 100));
+        assert_eq!(excess(scans.into(), 400), []);
+        assert_eq!(excess(scans.into(), 300), [(1, 2)]);
+        assert_eq!(excess(scans.into(), 0), [(1, 2), (1, 3)]);
     }
 }

@@ -48,6 +48,12 @@ struct Record {
 }
 
 impl View {
+    /// At most how much it keeps alive that a `later` view no longer has, or all if there is none.
+    pub fn bytes_replaced_in(&self, later: Option<&Self>) -> u64 {
+        let mark = self.table.mark();
+        later.map_or(mark.size_bytes, |it| it.table.bytes_gone_since(&mark))
+    }
+
     /// The part that begins at `cursor`. Stale values and leases are left out.
     pub fn scan(&self, cursor: ScanCursor, now: Time) -> ScanPart {
         let (mut bytes, mut next) = (Vec::with_capacity(PART_BYTES_MAX), Some(cursor));
