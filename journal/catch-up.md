@@ -28,4 +28,4 @@ more than that in flight, and its writers stayed slowed for good. Now it ends wh
 
 A catch-up now also [outlasts its leader](bugs/a-new-leader-begins-a-snapshot-again.md).
 
-**Still open.** Log that is kept for a follower does not count towards the memory limit.
+All of a server's catch-ups [share one budget](memory-pools.md).
