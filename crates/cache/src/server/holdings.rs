@@ -9,7 +9,7 @@ use oncue_store::{Latest, Limits, Replica, Settings, Table, Usage};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-use super::allowances::ceiling_bytes;
+use super::allowances::lent_ceiling_bytes;
 use super::disk::{Disk, Estates};
 use super::fatal::exit;
 use super::holding::Holding;
@@ -135,6 +135,9 @@ pub(super) struct Keeper {
     held: Vec<Holding>,
     /// The most that any volatile replica was last allowed.
     ceiling_bytes: u64,
+    /// The slots of those whose shards' sizes went into that. It binds no other, or one that comes
+    /// back empty would have its leader evict keys for which there is room.
+    weighed: FxHashSet<usize>,
 }
 
 impl Keeper {
@@ -144,7 +147,7 @@ impl Keeper {
     ) -> Self {
         let (shared, disk, saver) = (Arc::clone(shared), Arc::clone(disk), Arc::clone(saver));
         let (wanted, ceiling_bytes) = (held.clone(), u64::MAX);
-        Self { shared, disk, saver, wanted, held, ceiling_bytes }
+        Self { shared, disk, saver, wanted, held, ceiling_bytes, weighed: FxHashSet::default() }
     }
 
     /// After an error it may be called again, with this map or a later one.
@@ -185,7 +188,7 @@ impl Keeper {
             false => self.saver.save_soon(unsaved),
         }
         for holding in coming {
-            self.shared.order(load(&self.disk, &self.shared, holding.capped(self.ceiling_bytes))?);
+            self.shared.order(load(&self.disk, &self.shared, holding)?);
             self.held.push(holding);
         }
         shared.needs_restart.store(needs_restart, Ordering::Release);
@@ -206,8 +209,16 @@ impl Keeper {
         holdings.map(|holding| Holding { is_from_a_copy: false, ..holding }).collect()
     }
 
+    fn capped(&self, holding: Holding) -> Holding {
+        holding.capped(if self.weighed.contains(&holding.slot) {
+            self.ceiling_bytes
+        } else {
+            u64::MAX
+        })
+    }
+
     fn inform_held(&self) {
-        let held = self.held.iter().map(|holding| holding.capped(self.ceiling_bytes));
+        let held = self.held.iter().map(|&holding| self.capped(holding));
         self.shared.order(Order::Heed(held.collect()));
     }
 
@@ -217,9 +228,16 @@ impl Keeper {
         let mut usage = Usage::NONE;
         self.shared.inboxes.iter().for_each(|it| usage.add(&it.usage.load()));
         let ceded_bytes = usage.ceded_bytes(self.shared.memory_limit_bytes);
-        let quotas = volatile.iter().map(|it| it.quota_bytes).collect();
-        let bytes = ceiling_bytes(self.shared.memory_limit_bytes, ceded_bytes, quotas);
-        if std::mem::replace(&mut self.ceiling_bytes, bytes) != bytes {
+        let (mut replicas, mut weighed) = (Vec::new(), FxHashSet::default());
+        for holding in &volatile {
+            let status = self.shared.slot(holding.slot).status.load_full();
+            let shard_bytes = status.and_then(|it| it.shard_bytes);
+            replicas.push((holding.quota_bytes, shard_bytes.unwrap_or(0)));
+            weighed.extend(shard_bytes.map(|_| holding.slot));
+        }
+        let bytes = lent_ceiling_bytes(self.shared.memory_limit_bytes, ceded_bytes, &replicas);
+        if (self.ceiling_bytes, &self.weighed) != (bytes, &weighed) {
+            (self.ceiling_bytes, self.weighed) = (bytes, weighed);
             self.inform_held();
         }
         !volatile.is_empty()
@@ -263,11 +281,7 @@ impl Keeper {
                 self.shared.order(Order::Leave { slot: holding.slot, done });
                 all_done.iter().for_each(drop);
                 if !self.shared.is_stopping() {
-                    self.shared.order(load(
-                        &self.disk,
-                        &self.shared,
-                        holding.capped(self.ceiling_bytes),
-                    )?);
+                    self.shared.order(load(&self.disk, &self.shared, self.capped(holding))?);
                 }
             }
         }

@@ -90,6 +90,12 @@ impl Replica {
         self.state.table.compact(pass)
     }
 
+    pub(super) fn shard_bytes(&self) -> Option<u64> {
+        let leader = self.leader().and_then(|rank| self.peers[rank].standing.as_ref());
+        let own_bytes = Some(self.memory_bytes()).filter(|&bytes| bytes > 0 || self.leads());
+        own_bytes.max(leader.map(|it| it.space.memory_bytes))
+    }
+
     /// Whether its leader has more keys than it could receive.
     pub(super) fn is_shard_too_large(&self) -> bool {
         let leader = self.leader().and_then(|rank| self.peers[rank].standing.as_ref());

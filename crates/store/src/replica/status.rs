@@ -43,6 +43,8 @@ pub struct Status {
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
+    /// The same, or its leader's if that is more. It is unknown while it has neither keys nor leader.
+    pub shard_bytes: Option<u64>,
     /// What they may take, if that has a limit of its own.
     pub quota_bytes: Option<u64>,
     /// How many keys its shard has evicted in this epoch.
@@ -164,6 +166,7 @@ impl Replica {
             chunks_received: self.chunks_received(),
             keys: self.state.table.keys(),
             memory_bytes: self.memory_bytes(),
+            shard_bytes: self.shard_bytes(),
             quota_bytes: Some(self.quota_bytes).filter(|&bytes| bytes < u64::MAX),
             evictions: self.state.summary.evictions,
             roster: self.roster_to_tell(),
