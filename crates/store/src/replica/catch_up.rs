@@ -17,6 +17,9 @@ use crate::state::State;
 /// At most this many times the allowance is kept of the log.
 pub(super) const ALLOWANCES_KEPT: u64 = 3;
 
+/// A busy follower's entry waits for the flush and the stamp that are under way, and then its own.
+const FLUSHES_A_ROUND: u32 = 4;
+
 /// How much may be written after a snapshot of this state before writes are slowed.
 pub(super) fn allowance_bytes(state: &State, limits: Limits) -> u64 {
     state.table.memory_bytes().max(limits.log_for_present_bytes() / 2)
@@ -69,7 +72,7 @@ impl Replica {
 
     /// Called as a snapshot of this index starts out, or as another leader's is taken over.
     pub(super) fn begin_catch_up(&mut self, to: usize, held_index: u64) {
-        self.peers[to].round = None;
+        (self.peers[to].round, self.peers[to].has_caught_up) = (None, false);
         self.peers[to].turn.begin(self.now);
         self.peers[to].catch_up = Some(CatchUp {
             held_index,
@@ -112,10 +115,11 @@ impl Replica {
         peer.round.take_if(|(goal, _)| *goal > end);
         let finished = peer.round.take_if(|(goal, _)| matched >= *goal);
         let (_, since) = *peer.round.get_or_insert((end, now));
+        let short = PRESENCE + 2 * peer.distance() + FLUSHES_A_ROUND * peer.stamps.flush_time();
         peer.has_caught_up = match finished {
-            Some((_, began_at)) => now <= began_at + PRESENCE + 2 * peer.distance(),
-            // A far follower's shortest round takes several beats.
-            None => peer.has_caught_up && now < since + 3 * peer.distance(),
+            Some((_, began_at)) => now <= began_at + short,
+            // The shortest round of a follower that is far, or has a slow disk, takes several beats.
+            None => peer.has_caught_up && now < since + short.max(3 * peer.distance()),
         };
         if peer.has_caught_up && peer.transfer.is_none() {
             peer.turn = Turn::default();

@@ -13,7 +13,7 @@ use crate::{REPLICAS_MAX, Time};
 /// shards, whose third logs are then late in turn.
 const GRACE_FLUSHES: u32 = 3;
 /// However slow the disks are, a write does not wait longer for a replica that may be dead.
-pub(super) const GRACE_MAX: Duration = Duration::from_millis(4);
+const GRACE_MAX: Duration = Duration::from_millis(4);
 const ROUNDS_AVERAGED: u32 = 16;
 
 type ByRank<T> = [T; REPLICAS_MAX];

@@ -283,13 +283,22 @@ impl Replica {
 
     /// As leader, whether this peer follows closely, and can save what comes next.
     pub(super) fn is_in_step(&mut self, rank: usize) -> bool {
+        // A far peer always lacks what the other two have committed within its last round trip.
+        self.follows_closely(rank, !self.peers[rank].distance().is_zero())
+    }
+
+    /// The same, but it may lack as many entries as are written during one short round.
+    pub(super) fn keeps_up(&mut self, rank: usize) -> bool {
+        self.follows_closely(rank, true)
+    }
+
+    fn follows_closely(&mut self, rank: usize, may_lack_a_round: bool) -> bool {
         let peer = &self.peers[rank];
         let able = peer.followed_within(PRESENCE, self.now)
             && peer.standing.is_some_and(|standing| {
                 standing.trusted && standing.room.disk && !standing.stopping
             });
-        // A far peer always lacks what the other two have committed within its last round trip.
-        let near = peer.has_caught_up && !peer.distance().is_zero()
+        let near = peer.has_caught_up && may_lack_a_round
             || self.progress_of(rank).matched + IN_STEP_LAG_MAX
                 >= self.node.raft.raft_log.committed;
         // The library probes a peer that was away until it acknowledges an entry, and on an idle

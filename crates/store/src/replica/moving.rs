@@ -289,6 +289,6 @@ impl Replica {
             && learner.present(self.now).is_some_and(|it| it.member == to)
             && (learner.has_caught_up
                 || self.is_unanswered_by(leaver, GIVE_UP_AFTER) && self.open_invitation().is_none())
-            && self.peer_ranks().all(|rank| rank == leaver || self.is_in_step(rank))
+            && self.peer_ranks().all(|rank| rank == leaver || self.keeps_up(rank))
     }
 }

@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::laggard::GRACE_MAX;
 use super::learner::LEARNER;
 use super::message::{Body, LogEnd};
-use super::settings::next_multiple;
+use super::settings::{FLUSH_STALL, next_multiple};
 use super::{Replica, Save, Settings, raft_id};
 use crate::{Member, REPLICAS_MAX, Time};
 
@@ -67,6 +66,12 @@ pub(super) struct StampNews {
     may_wait: bool,
 }
 
+impl StampNews {
+    pub(super) fn flush_time(self) -> Duration {
+        Duration::from_micros(self.flush_micros.into())
+    }
+}
+
 /// How far a replica's own stamp has come.
 #[derive(Default)]
 pub(super) struct OwnStamp {
@@ -106,7 +111,7 @@ impl Replica {
         let mut members = self.roster().members.into_iter().zip(may_wait);
         StampNews {
             stamped: (!self.is_volatile()).then_some(flushed),
-            flush_micros: flush_time.min(GRACE_MAX).as_micros() as u32,
+            flush_micros: flush_time.min(FLUSH_STALL).as_micros() as u32,
             may_wait: self.leads() && members.any(|it| it == (to, true)),
         }
     }
@@ -187,7 +192,7 @@ impl Replica {
             return;
         }
         let logged = [0, 1, 2].map(|rank| self.logged_by(rank));
-        let flush_of = |rank| Duration::from_micros(self.stamp_news_of(rank).flush_micros.into());
+        let flush_of = |rank| self.stamp_news_of(rank).flush_time();
         let flushes = [0, 1, 2].map(flush_of);
         // A move's last steps wait for stamps, and so would a new leader for what is under way.
         let is_settled = self.open_invitation().is_none() && !self.is_joint() && !self.stopping;

@@ -70,6 +70,19 @@ fn a_shard_goes_on_if_a_stayer_dies_while_the_newcomer_is_filled() {
 }
 
 #[test]
+fn a_busy_shard_moves_though_a_stayer_or_the_newcomer_has_a_slow_disk() {
+    for (slow, flush_ms) in [(1, 60), (NEWCOMER, 100)] {
+        let (mut world, mut load, mut mover) = busy_shard(1);
+        move_rank(&mut world, &mut mover, 2);
+        world.servers[slow].flush_time = Some(Duration::from_millis(flush_ms));
+        load.run_until(&mut world, "it moves", has_moved);
+        load.run_until(&mut world, "the newcomer is ready", |world| is_ready(world, NEWCOMER));
+        mover.await_settled(&mut world);
+        world.check();
+    }
+}
+
+#[test]
 fn a_learner_helps_to_save_no_write() {
     let mut world = World::new(1, 3);
     let mut mover = Mover::new(&world);

@@ -54,7 +54,7 @@ pub(crate) struct Arguments {
     http: SocketAddr,
     /// Writes are refused beyond this much data [default: 4096, or a third of what its cgroup's
     /// limit leaves after 80 MiB, if that is less].
-    #[arg(long, value_name = "MIB")]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     memory_limit_mib: Option<u32>,
     /// Rests this long between two readings of its data, which find and mend rot [default: 3600].
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
