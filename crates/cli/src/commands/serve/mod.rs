@@ -234,3 +234,20 @@ fn spare_cpus(cores: &Cores) -> Vec<usize> {
     let Cores::Pinned(polling) = cores else { return Vec::new() };
     oncue_rig::usable_cores().into_iter().filter(|cpu| !polling.contains(cpu)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command};
+
+    use super::*;
+
+    #[test]
+    fn a_memory_limit_of_zero_is_refused() {
+        let parses = |limit| {
+            let words =
+                ["serve", "--map=m", "--name=s", "--data-dir=d", "--memory-limit-mib", limit];
+            Arguments::augment_args(Command::new("serve")).try_get_matches_from(words).is_ok()
+        };
+        assert_eq!(["0", "1"].map(parses), [false, true]);
+    }
+}
