@@ -1,6 +1,7 @@
 //! Making calls.
 
 mod alarm;
+mod dice;
 mod endpoint;
 mod gather;
 #[cfg(all(test, shuttle))]
@@ -122,6 +123,15 @@ impl Client {
         match &self.identity.link {
             Link::Own(dialer) => dialer.core_wait_max(),
             Link::Attached(_) => oncue_proto::Settings::default().core_wait_max,
+        }
+    }
+
+    /// The workload that it calls as, if its host is in this process and has a credential.
+    #[doc(hidden)]
+    pub fn workload(&self) -> Option<&str> {
+        match &self.identity.link {
+            Link::Own(dialer) => dialer.workload(),
+            Link::Attached(_) => None,
         }
     }
 
@@ -328,7 +338,7 @@ impl Client {
             return Ticket::default();
         }
         call.started_at = now;
-        call.first_replica = shard.0.choose(now, method.id.service, rand::random());
+        call.first_replica = shard.0.choose(now, method.id.service, dice::roll());
         self.identity.link.start(call, (sink, token), cancel_id)
     }
 
