@@ -10,4 +10,6 @@
 
 **Test.** `a_flush_refuses_no_write_and_the_allowance_follows_the_files_down`.
 
+**What is left.** On crowded CPUs, real servers no longer had a second without writes, but still refused 7 to 50% of them. That has not been run on quiet CPUs.
+
 **Cost.** After a flush the folder can grow by 200 MiB before it shrinks, within what it was allowed before. Writes faster than that still wait for the snapshot.

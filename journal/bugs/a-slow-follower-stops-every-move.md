@@ -12,4 +12,4 @@
 
 **Cost.** A move can now seat a replica that is up to 820 ms behind, where its disk is that slow.
 
-**What is left.** Each move that is called off leaves a copy in the newcomer's `set-aside/` until the next scrub. A newcomer whose flushes take over 150 ms can still stay in its fill.
+**What is left.** Each move that is called off leaves a copy in the newcomer's `set-aside/` until the next scrub. A drain beside a stayer whose flushes took 60 ms, on crowded CPUs, still did not end. A newcomer whose flushes take over 150 ms can still stay in its fill.
