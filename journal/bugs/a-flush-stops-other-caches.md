@@ -10,6 +10,6 @@
 
 **Test.** `a_flush_refuses_no_write_and_the_allowance_follows_the_files_down`.
 
-**What is left.** On crowded CPUs, real servers no longer had a second without writes, but still refused 7 to 50% of them. That has not been run on quiet CPUs.
+**Runs.** On real servers the fault was gone in one run of four. In the other three the CPUs were crowded several times over. No second passed without writes, but 7 to 50% of them were refused.
 
 **Cost.** After a flush the folder can grow by 200 MiB before it shrinks, within what it was allowed before. Writes faster than that still wait for the snapshot.
