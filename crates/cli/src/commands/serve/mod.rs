@@ -54,7 +54,7 @@ pub(crate) struct Arguments {
     http: SocketAddr,
     /// Writes are refused beyond this much data [default: 4096, or a third of what its cgroup's
     /// limit leaves after 80 MiB, if that is less].
-    #[arg(long, value_name = "MIB")]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     memory_limit_mib: Option<u32>,
     /// Rests this long between two readings of its data, which find and mend rot [default: 3600].
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -233,4 +233,21 @@ fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> 
 fn spare_cpus(cores: &Cores) -> Vec<usize> {
     let Cores::Pinned(polling) = cores else { return Vec::new() };
     oncue_rig::usable_cores().into_iter().filter(|cpu| !polling.contains(cpu)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command};
+
+    use super::*;
+
+    #[test]
+    fn a_memory_limit_of_zero_is_refused() {
+        let parses = |limit| {
+            let words =
+                ["serve", "--map=m", "--name=s", "--data-dir=d", "--memory-limit-mib", limit];
+            Arguments::augment_args(Command::new("serve")).try_get_matches_from(words).is_ok()
+        };
+        assert_eq!(["0", "1"].map(parses), [false, true]);
+    }
 }
