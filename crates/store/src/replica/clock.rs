@@ -50,6 +50,11 @@ impl Anchor {
         self.time.saturating_add(now).saturating_sub(self.at)
     }
 
+    /// The same, if the other machine's clock runs as much faster as any may.
+    fn time_at_most(self, now: Time) -> Duration {
+        self.time(now).saturating_add(now.saturating_sub(self.at) / 16)
+    }
+
     fn later(self, other: Self) -> Self {
         if self.time(other.at) < other.time { other } else { self }
     }
@@ -88,12 +93,14 @@ pub(super) struct Clock {
     source: Source,
     sample: Option<Sample>,
     gap: Option<Gap>,
+    /// The most that the clock of this term can show. The copy is the least.
+    latest: Option<(u64, Anchor)>,
 }
 
 impl Clock {
     pub(super) fn new(date: Option<Date>) -> Self {
         let source = date.map_or(Source::Unknown, Source::Dated);
-        Self { host: None, source, sample: None, gap: None }
+        Self { host: None, source, sample: None, gap: None, latest: None }
     }
 
     /// What is left of it in a later epoch, whose terms may be other leaders'.
@@ -197,8 +204,14 @@ impl Replica {
     }
 
     /// Takes a peer's reading, after the entries that came with it. It counts from now, since a
-    /// time of arrival may rest on the wall clock.
-    pub(super) fn hear_clock(&mut self, from: usize, sender: &Standing, it: Option<ClockReading>) {
+    /// time of arrival may rest on the wall clock. But it may be as old as the envelope of ours that
+    /// it echoes.
+    pub(super) fn hear_clock(
+        &mut self,
+        (from, sender): (usize, &Standing),
+        it: Option<ClockReading>,
+        echo: u64,
+    ) {
         let Some(ClockReading { term, time_us }) = it else { return };
         let heard = Anchor { time: Duration::from_micros(time_us), at: self.now };
         let peer = &mut self.peers[from];
@@ -212,6 +225,13 @@ impl Replica {
         // A recovering replica may have an old disk, whose terms have since been used again.
         if is_wanted && !is_own && (sender.trusted || is_leaders) {
             self.clock.follow(term, heard, is_leaders && is_latest);
+        }
+        if is_leaders {
+            let oldest = Anchor { at: self.send_times.sent_at(echo).unwrap_or_default(), ..heard };
+            let is_closer = |&(of, known): &(u64, Anchor)| {
+                of == term && known.time_at_most(self.now) < oldest.time_at_most(self.now)
+            };
+            self.clock.latest = self.clock.latest.filter(is_closer).or(Some((term, oldest)));
         }
     }
 
@@ -290,6 +310,15 @@ impl Replica {
     pub(super) fn log_time_ms(&mut self) -> u64 {
         self.start_clock();
         self.state.summary.time_ms + self.lateness_ms()
+    }
+
+    /// How far its copy of the clock may be behind, as when its leader's messages stand in a queue.
+    pub(super) fn clock_doubt_ms(&self) -> u64 {
+        let latest = self.clock.latest.filter(|it| it.0 == self.clock.term() && !self.leads());
+        let doubt = |((_, latest), copy): ((u64, Anchor), Anchor)| {
+            latest.time_at_most(self.now).saturating_sub(copy.time(self.now))
+        };
+        latest.zip(self.log_clock()).map(doubt).unwrap_or_default().as_millis() as u64
     }
 
     /// How far log time is past that of the last applied entry.

@@ -77,7 +77,7 @@ impl Replica {
         self.doubt_span(sender.span_in_doubt);
         self.handle_body((from, &sender), body, echo.unwrap_or(0), arrived_at);
         self.tend_stamps();
-        self.hear_clock(from, &sender, time);
+        self.hear_clock((from, &sender), time, echo.unwrap_or(0));
         self.offer_log_to(rank, &sender, verdict);
     }
 

@@ -32,8 +32,9 @@ impl Replica {
         let (now, until) = (self.now, self.readable_until());
         let until = if self.life.caught_up { until } else { crate::Time::ZERO };
         let hits = self.volatile.as_ref().map(|volatile| &*volatile.evicting.hits);
-        let (time, kept_bytes) =
-            ((now, self.lateness_ms(), until), self.settings.limits.log_tail_bytes);
+        // A copy must tell which values may be overdue, and no backup goes by its clock.
+        let lateness_ms = self.lateness_ms() + self.clock_doubt_ms();
+        let (time, kept_bytes) = ((now, lateness_ms, until), self.settings.limits.log_tail_bytes);
         feeding.publish((&self.state, hits), self.lineage(), time, kept_bytes);
         let state = (now < until).then_some((&self.state, self.promises.epoch));
         feeding.tend_fills(state, now).into_iter().for_each(|table| self.let_go(table));

@@ -386,6 +386,7 @@ impl Replica {
         self.life.caught_up.then(|| {
             let time = (self.now, self.lateness_ms());
             let mut view = self.state.view(self.progress().position, self.lineage(), time);
+            view.clock_doubt_ms = self.clock_doubt_ms();
             view.hits = self.volatile.as_ref().map(|it| it.evicting.hits.clone());
             view
         })

@@ -188,6 +188,8 @@ pub struct View {
     made_at: Option<Time>,
     /// The log time then. After an outage or a slow commit, that is well past `time_ms`.
     made_ms: u64,
+    /// How much later than that it may have been.
+    pub(crate) clock_doubt_ms: u64,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
     /// That of the last roster in its log. The other may be only a map's word.
@@ -254,6 +256,17 @@ impl View {
     /// a flush that spared it. It cannot say that the key is gone either, so its read must fail.
     #[inline]
     pub fn is_overdue(&self, key: &[u8], now: impl FnOnce() -> Time) -> bool {
+        self.is_overdue_with(self.clock_doubt_ms, key, now)
+    }
+
+    /// The same by the least that the leader's clock can show, where reads go by the most.
+    #[doc(hidden)]
+    pub fn is_surely_overdue(&self, key: &[u8], now: impl FnOnce() -> Time) -> bool {
+        self.is_overdue_with(0, key, now)
+    }
+
+    #[inline]
+    fn is_overdue_with(&self, doubt_ms: u64, key: &[u8], now: impl FnOnce() -> Time) -> bool {
         let has =
             |test: &dyn Fn(&Item) -> bool| self.table.get(key, self.time_ms).is_some_and(test);
         if self.doubtful_cas_max > 0 && has(&|item| self.is_doubtful(item)) {
@@ -262,7 +275,7 @@ impl View {
         if self.made_at.is_none() {
             return false;
         }
-        let due_by_ms = self.log_time_ms(now()).saturating_sub(LATENESS_MAX_MS);
+        let due_by_ms = (self.log_time_ms(now()) + doubt_ms).saturating_sub(LATENESS_MAX_MS);
         due_by_ms > self.time_ms
             && has(&|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
     }
@@ -376,6 +389,7 @@ impl State {
             doubtful_cas_max,
             made_at,
             made_ms,
+            clock_doubt_ms: 0,
             epoch,
             roster_version,
             applied_roster_version: self.summary.roster.version,

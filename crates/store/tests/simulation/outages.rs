@@ -87,7 +87,7 @@ impl Trial {
                 let Some(view) = world.servers[rank].readable_view(now) else { continue };
                 for (key, due_at) in &self.keys {
                     let entry = view.entry(key.as_bytes(), Time::ZERO);
-                    let fails = view.is_overdue(key.as_bytes(), || world.clock(rank));
+                    let fails = view.is_surely_overdue(key.as_bytes(), || world.clock(rank));
                     let is_excused = now >= *due_at || fails && self.may_be_doubtful.contains(key);
                     let entry = entry.filter(|_| !fails);
                     assert!(entry.is_some() || is_excused, "{key} is gone early at {now:?}");

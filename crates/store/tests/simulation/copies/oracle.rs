@@ -63,7 +63,7 @@ impl Oracle {
             let name = key.escape_ascii();
             let [own, theirs] = [view, voters].map(|it| it.peek(&key));
             assert_eq!(own, theirs, "a copy has another value of {name}");
-            let is_overdue = voters.is_overdue(&key, || now + *offset - ROUNDING);
+            let is_overdue = voters.is_surely_overdue(&key, || now + *offset - ROUNDING);
             let is_read = !view.is_overdue(&key, || clock);
             assert!(!(self.keeps_time && is_overdue && is_read), "a copy reads {name} too late");
         }
