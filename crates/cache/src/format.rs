@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// That of a map which names none. The release before it could not be upgraded gradually.
 pub(crate) const FIRST_IN_MAPS: u32 = 12;
 /// Raise it whenever the last release would misread what this one can write.
-const OWN: u32 = 13;
+const OWN: u32 = 14;
 
 static NEWEST: AtomicU32 = AtomicU32::new(OWN);
 

@@ -24,18 +24,21 @@ const MARKS_PER_AGE: u32 = 16;
 const MARKS_MAX: usize = 128;
 
 /// A client's kernel may take this long to send what it has kept behind a closed window.
-const RESUME_TIME: Duration = Duration::from_millis(500);
+pub(crate) const RESUME_TIME: Duration = Duration::from_millis(500);
 
 /// Shows when the whole gateway was paused, and so heard of no input.
 pub(crate) struct Pulse {
     beat_at_ns: AtomicU64,
     /// The beats on either side of the last pause.
     pause_ns: [AtomicU64; 2],
+    /// The one that ended the pause before that.
+    forgotten_ns: AtomicU64,
 }
 
 impl Pulse {
     pub(crate) fn new() -> Arc<Self> {
-        Arc::new(Self { beat_at_ns: u64::MAX.into(), pause_ns: Default::default() })
+        let (pause_ns, forgotten_ns) = Default::default();
+        Arc::new(Self { beat_at_ns: u64::MAX.into(), pause_ns, forgotten_ns })
     }
 
     pub(crate) async fn keep_beating(self: Arc<Self>) {
@@ -53,6 +56,7 @@ impl Pulse {
     fn beat(&self, now: Time) {
         let last = Time::from_nanos(self.beat_at_ns.load(SeqCst));
         if now - last > GAP_MAX {
+            self.forgotten_ns.store(self.pause_ns[1].load(SeqCst), SeqCst);
             self.pause_ns[0].store(last.as_nanos(), SeqCst);
             self.pause_ns[1].store(now.as_nanos(), SeqCst);
         }
@@ -66,8 +70,8 @@ impl Pulse {
         if woken_at - last > GAP_MAX {
             last
         } else if woken_at < from {
-            // An earlier pause may have been forgotten.
-            Time::ZERO
+            let forgotten = Time::from_nanos(self.forgotten_ns.load(SeqCst));
+            if woken_at < forgotten + BEAT_INTERVAL { Time::ZERO } else { woken_at }
         } else if woken_at < to + BEAT_INTERVAL {
             from
         } else {
@@ -127,6 +131,11 @@ impl<'a> Arrivals<'a> {
     /// The earliest that any of the last read can have been sent, as far as this end can tell.
     pub(crate) fn earliest(&self) -> Time {
         self.pushed_back_since.map_or(self.earliest, |since| since.min(self.earliest))
+    }
+
+    /// The earliest that it can have reached the socket.
+    pub(crate) fn earliest_here(&self) -> Time {
+        self.earliest
     }
 
     /// The connection has stopped reading with input left, so TCP may stop its client too.
@@ -230,6 +239,8 @@ mod tests {
         let pulse = Pulse::new();
         [1000, 3000, 3020, 3100].into_iter().for_each(|ms| pulse.beat(at(ms)));
         assert!(pulse.earliest(at(2999)) <= at(1000));
+        [3120, 3140, 3300].into_iter().for_each(|ms| pulse.beat(at(ms)));
+        assert_eq!(pulse.earliest(at(3130)), at(3130), "no pause came just before that");
     }
 
     #[test]

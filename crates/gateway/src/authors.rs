@@ -4,6 +4,7 @@
 //! gateway's connections are one client, so the gateway does the same among those. Writes
 //! run in the order in which they start, so one that is still under way counts too.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -35,6 +36,11 @@ pub(crate) struct Author {
 impl Author {
     pub(crate) fn new(all: &Arc<Authors>) -> Self {
         Self { all: Arc::clone(all), number: all.count.fetch_add(1, Relaxed) }
+    }
+
+    /// What the store knows it by. One comes again only after four billion others.
+    pub(crate) fn short_number(&self) -> NonZero<u32> {
+        NonZero::<u32>::MIN.saturating_add((self.number % u64::from(u32::MAX)) as u32)
     }
 
     /// Comes before the write starts.

@@ -29,9 +29,6 @@ const WRITE_COST_BYTES: usize = 1024;
 /// A connection may have this much waiting whatever the others have.
 const ALLOWANCE_BYTES: usize = 8 << 10;
 
-/// The [intakes](crate::intake) of all connections may take this part of what they may, on top.
-const INTAKE_PARTS: usize = 4;
-
 /// A shard that has saved none of them for this long has more than a slow flush or an election.
 pub(crate) const STALL_TIME: Duration = Duration::from_millis(200);
 
@@ -41,7 +38,6 @@ pub(crate) struct Background {
     account: Arc<Account>,
     bytes_max: usize,
     bytes: AtomicUsize,
-    intake_bytes: AtomicUsize,
     dropped: AtomicUsize,
     shards: Box<[Mutex<ShardRecord>]>,
 }
@@ -61,7 +57,6 @@ impl Background {
             account: Account::new(Arc::clone(pool)),
             bytes_max: (pool.bytes_max() / POOL_PARTS).min(BYTES_MAX),
             bytes: 0.into(),
-            intake_bytes: 0.into(),
             dropped: 0.into(),
             shards: (0..shards).map(|_| Mutex::default()).collect(),
         })
@@ -93,37 +88,10 @@ impl Background {
         waiting + bytes <= self.bytes_max / 2 / self.shards.len()
     }
 
-    /// Whether a connection whose intake has `own_bytes` may add to that. As in the pool, it may
-    /// take as much as it leaves free.
-    pub(crate) fn has_room_for_intake(&self, own_bytes: usize) -> bool {
-        own_bytes + self.intake_bytes.load(Relaxed) < self.bytes_max / INTAKE_PARTS
-            && !self.account.is_pool_low()
-    }
-
-    pub(crate) fn take_room_for_intake(self: &Arc<Self>, bytes: usize) -> IntakeRoom {
-        let mut charge = Charge::new(&self.account);
-        charge.set(bytes);
-        self.intake_bytes.fetch_add(bytes, Relaxed);
-        IntakeRoom { all: Arc::clone(self), bytes, _charge: charge }
-    }
-
     /// Whether it is of no use to wait for the shard's background writes.
     pub(crate) fn is_stalled(&self, shard: usize, now: Time) -> bool {
         let record = self.shards[shard].lock();
         record.writes > 0 && now - record.moved_at > STALL_TIME
-    }
-}
-
-/// For some input, until it is dropped.
-pub(crate) struct IntakeRoom {
-    all: Arc<Background>,
-    bytes: usize,
-    _charge: Charge,
-}
-
-impl Drop for IntakeRoom {
-    fn drop(&mut self) {
-        self.all.intake_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -182,13 +150,13 @@ impl Permit {
     /// Counts the outcome. It is an error only if the write was dropped or superseded.
     pub(crate) fn settle(&self, result: Result<Reply, Failure>) -> Result<Reply, Failure> {
         let all = &self.share.all;
+        if result.as_ref().err().is_none_or(|it| it.is_superseded() || it.is_overtaken()) {
+            all.shards[self.shard].lock().moved_at = clock::now();
+        }
         match &result {
-            Err(failure) if failure.is_superseded() => {
-                all.shards[self.shard].lock().moved_at = clock::now();
-                return result;
-            }
-            Ok(_) => all.shards[self.shard].lock().moved_at = clock::now(),
+            Err(failure) if failure.is_superseded() => return result,
             Err(failure) => all.stats.count_failure(failure),
+            Ok(_) => {}
         }
         let result = result.and_then(|reply| match reply {
             Reply::TooLarge => Err(Failure::Error("object too large for cache".into())),

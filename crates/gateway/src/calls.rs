@@ -15,7 +15,7 @@ use oncue::{CallError, ErrorKind, Outcome, Time};
 use oncue_cache::{Change, Entry, OVERTAKEN, PROMPT_TIME, Portion, Reply, Retry, Write};
 
 use crate::authors::Author;
-use crate::background::Share;
+use crate::background::{STALL_TIME, Share};
 use crate::clock;
 use crate::look::Visit;
 use crate::memory::{Account, Charge};
@@ -96,7 +96,7 @@ impl<Session: Store> Calls<Session> {
         author: Author,
     ) -> Self {
         let (unsent, unsent_keys, rounds_sent, reads, writes) = Default::default();
-        let session = session.within(account.clone());
+        let session = session.within(account.clone()).for_connection(author.short_number());
         let (account, stats) = (Arc::clone(account), Arc::clone(stats));
         Self {
             session,
@@ -158,7 +158,8 @@ impl<Session: Store> Calls<Session> {
         }));
     }
 
-    /// A flush fails if it would erase what another connection stored well after it was due.
+    /// A flush fails if it would erase what another connection stored well after it was due. So does
+    /// one whose delay has lain unread, since it would come later than its client meant.
     fn call(&self, step: &Step, write: Write) -> Call<Outcome<Reply>> {
         let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
         let start =
@@ -166,8 +167,11 @@ impl<Session: Store> Calls<Session> {
         let (&Action::Flush(delay), Some(timing)) = (&step.action, step.timing) else {
             return start();
         };
+        let is_put_off = step.permit.is_some()
+            && !(delay.is_zero() || timing.is_date)
+            && timing.unread >= STALL_TIME;
         self.author.while_alone(step.shard, |since| {
-            if since - (timing.from - timing.doubt) <= delay + PROMPT_TIME {
+            if !is_put_off && since - (timing.from - timing.doubt) <= delay + PROMPT_TIME {
                 return start();
             }
             let error = CallError { kind: ErrorKind::Service, message: OVERTAKEN.into() };

@@ -20,6 +20,7 @@ use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
 use crate::pipeline::{Pipeline, READ_AHEAD_BYTES, SHORT_PIPELINE_BYTES_MAX};
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
+use crate::stalls::Stalls;
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
 use crate::tcp;
@@ -71,6 +72,7 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     /// Reading last stopped behind a write for which the backlog had no room, or before its value.
     is_backed_up: bool,
     arrivals: Arrivals<'a>,
+    stalls: Stalls,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
     /// Its last request was a write that wants no reply.
@@ -111,6 +113,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             starved_since,
             is_backed_up: false,
             arrivals: Arrivals::new(&shared.pulse, opened_at),
+            stalls: Stalls::new(opened_at),
             may_never_read: true,
             is_unfenced: false,
             is_awaited: false,
@@ -208,7 +211,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         loop {
             self.pipeline.poll_calls(context);
             // A client that does not read stops here, and so stops being read.
-            ready!(self.socket.poll_send(context));
+            if self.socket.poll_send(context).is_pending() {
+                self.look(clock::now());
+                return Poll::Pending;
+            }
             let has_replied = self.put_replies();
             let has_read = self.read_requests(context);
             if !self.is_leaving() && self.pipeline.has_said_all() && self.socket.output.is_empty() {
@@ -303,8 +309,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read, mut bytes_read) = (clock::now(), false, 0);
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
-        let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
-        self.arrivals.look(self.pipeline.woken_at(now), now, unread);
+        self.look(now);
         self.pipeline.look_ahead(&self.parser, &mut self.socket);
         while self.has_room_in_backlog()
             && !self.is_leaving()
@@ -358,16 +363,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             has_read = true;
             self.parse_input(now, *clocks);
         }
-        // While a request is under way, the writes behind it could not count from their arrival.
-        if (self.is_backed_up || self.starved_since.is_some())
-            && self.pipeline.is_empty()
-            && !self.is_leaving()
-        {
-            self.socket.poll_intake(context, &self.shared.background);
+        if is_drained {
+            self.arrivals.note_drained(now);
+            self.stalls.note_drained(now);
+        } else {
+            self.arrivals.note_pushed_back();
         }
-        match is_drained {
-            true => self.arrivals.note_drained(now),
-            false => self.arrivals.note_pushed_back(),
+        if self.is_backed_up || self.starved_since.is_some() {
+            self.stalls.note_backed_up();
         }
         if has_read {
             self.shared.stats.add(Counter::BytesRead, bytes_read);
@@ -376,7 +379,15 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         has_read | (self.is_leaving() && self.pipeline.end_batch())
     }
 
+    /// Notes since when input may have lain in the socket.
+    fn look(&mut self, now: Time) {
+        let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
+        self.arrivals.look(self.pipeline.woken_at(now), now, unread);
+        self.stalls.look(self.arrivals.earliest_here());
+    }
+
     fn note_read(&mut self, bytes: usize, now: Time) {
+        self.stalls.note_read(bytes, now, || [self.socket.unread_bytes(), Client::HELD_BYTES_MAX]);
         self.pipeline.note_read(bytes, now);
         self.arrivals.note_read(bytes);
         if let Stage::Parting(parting) = &mut self.stage {
@@ -512,16 +523,15 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
-    /// Says when a write came, if it may have lain unread. It then overtakes no write that has come
-    /// since, and may give way to those.
+    /// Says when a write came, if it may have lain unread. One that nobody awaits counts from now
+    /// at the latest, since the gateway may be paused before the store has it.
     fn date(&mut self, request: &Request, now: Time) {
-        let intake = &mut self.socket.intake;
-        if !(request.is_unheeded() && request.command.is_write()) {
-            intake.drop_dates();
-        }
-        let earliest = self.arrivals.earliest().min(intake.came_by().unwrap_or(now));
+        let since = self.stalls.since().unwrap_or(now);
+        let earliest = self.arrivals.earliest().min(since);
         if request.command.is_write() && now - earliest > PROMPT_TIME {
-            self.pipeline.date_from(earliest, intake.counts_from(), now);
+            self.pipeline.date_from(earliest, Some(since), now);
+        } else if request.is_unheeded() && !matches!(request.command, Command::FlushAll(_)) {
+            self.pipeline.date_from(now, Some(now), now);
         }
     }
 
@@ -554,6 +564,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
+        if !self.is_unfenced {
+            self.pipeline.close_if_write_has_failed();
+        }
         let is_get = matches!(request.command, Command::Get { touch: None, .. });
         self.ends_with_get = is_get && is_classic && !self.pipeline.is_cut();
         if !self.is_unfenced {

@@ -13,7 +13,6 @@ mod calls;
 mod clock;
 mod connection;
 mod door;
-mod intake;
 mod look;
 mod memory;
 mod monitor;
@@ -29,6 +28,7 @@ mod seats;
 mod shortcut;
 mod silence;
 mod socket;
+mod stalls;
 mod stats;
 mod step;
 mod store;
@@ -267,7 +267,9 @@ async fn run(
     let mut chores = JoinSet::new();
     chores.spawn(Arc::clone(&shared.pulse).keep_beating());
     chores.spawn(monitor.keep_probing(session.sibling()));
-    chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, shared.timeout));
+    // All connections write as one client, so that the store keeps their writes to a key in order.
+    let session = session.shared_sibling();
+    chores.spawn(refresh::keep_reading(session.clone(), refresh::INTERVAL, shared.timeout));
     let stop = async {
         stop.await;
         let before = (shared.background.dropped(), shared.cut_short.load(Relaxed));
@@ -275,8 +277,7 @@ async fn run(
         before
     };
     let failure = async { panic!("a chore of the gateway ended: {:?}", chores.join_next().await) };
-    // All connections write as one client, so that the store keeps their writes to a key in order.
-    let mut door = Door::new(session.shared_sibling(), &shared, &mut seats);
+    let mut door = Door::new(session, &shared, &mut seats);
     let (dropped_before, cut_short_before) = door.keep_open(&listener, stop.or(failure)).await;
     door.close(listener).await;
 

@@ -13,9 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::background::Background;
 use crate::clock;
-use crate::intake::Intake;
 use crate::memory::{Account, Charge};
 use crate::tcp;
 
@@ -83,7 +81,6 @@ pub(crate) fn in_memory(stream: impl AsyncRead + AsyncWrite) -> impl Stream {
 pub(crate) struct Socket<Client> {
     stream: Client,
     account: Arc<Account>,
-    pub(crate) intake: Intake,
     pub(crate) input: BytesMut,
     pub(crate) output: Vec<u8>,
     input_charge: Charge,
@@ -111,7 +108,6 @@ impl<Client: Stream> Socket<Client> {
         Self {
             stream,
             account: Arc::clone(account),
-            intake: Intake::default(),
             input: BytesMut::new(),
             output: Vec::new(),
             input_charge: Charge::new(account),
@@ -136,10 +132,7 @@ impl<Client: Stream> Socket<Client> {
         let mut space = [const { MaybeUninit::uninit() }; INPUT_BYTES_MAX];
         let size = if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { INPUT_BYTES_MAX };
         let mut buffer = ReadBuf::uninit(&mut space[..size.min(bytes_max)]);
-        let result = match self.intake.give(&mut buffer) {
-            Some(result) => result,
-            None => ready!(self.stream.poll_input(context, &mut buffer)),
-        };
+        let result = ready!(self.stream.poll_input(context, &mut buffer));
         if let Some(kind) = self.reset.filter(|_| buffer.filled().is_empty()) {
             return Poll::Ready(Err(kind.into()));
         }
@@ -156,23 +149,10 @@ impl<Client: Stream> Socket<Client> {
     /// A copy of the input, with up to `bytes_max` of what the next reads would add to it.
     pub(crate) fn look_ahead(&mut self, bytes_max: usize) -> BytesMut {
         let (mut copy, start) = (self.input.clone(), self.input.len());
-        // What is in the intake comes before what is in the stream.
-        if self.intake.len() == 0 {
-            copy.resize(start + bytes_max, 0);
-            let bytes = self.stream.peek(&mut copy[start..]);
-            copy.truncate(start + bytes);
-        }
+        copy.resize(start + bytes_max, 0);
+        let bytes = self.stream.peek(&mut copy[start..]);
+        copy.truncate(start + bytes);
         copy
-    }
-
-    /// Moves what has come into the intake, as far as that has room.
-    pub(crate) fn poll_intake(&mut self, context: &mut Context, background: &Arc<Background>) {
-        let mut space = [const { MaybeUninit::uninit() }; INPUT_BYTES_MAX];
-        while self.intake.has_room(background) {
-            let mut buffer = ReadBuf::uninit(&mut space);
-            let Poll::Ready(result) = self.stream.poll_input(context, &mut buffer) else { return };
-            self.intake.keep(result.map(|()| buffer.filled()), background, clock::now());
-        }
     }
 
     /// A large request must not [wait for its reply](crate::tcp) to be acknowledged.
@@ -183,7 +163,7 @@ impl<Client: Stream> Socket<Client> {
     }
 
     pub(crate) fn unread_bytes(&self) -> usize {
-        self.intake.len() + self.stream.unread_bytes()
+        self.stream.unread_bytes()
     }
 
     /// Whether anything has come that is not yet a whole request.
@@ -193,7 +173,7 @@ impl<Client: Stream> Socket<Client> {
 
     /// Whether a read would find anything, as far as tokio has heard. It takes no system call.
     pub(crate) fn may_have_input(&self, context: &mut Context) -> bool {
-        self.intake.len() > 0 || self.tcp().is_none_or(|it| it.poll_read_ready(context).is_ready())
+        self.tcp().is_none_or(|it| it.poll_read_ready(context).is_ready())
     }
 
     /// When the last input came, at the latest.

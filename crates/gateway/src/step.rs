@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use oncue::{Outcome, Time};
-use oncue_cache::{Change, Entry, Reply, SUPERSEDED, Timing};
+use oncue_cache::{Change, Entry, OVERTAKEN, Reply, SUPERSEDED, Timing};
 
 use crate::background::Permit;
 use crate::look::Look;
@@ -124,6 +124,11 @@ impl Failure {
     /// Whether the write has not run only because a later one has erased all that it could do.
     pub(crate) fn is_superseded(&self) -> bool {
         matches!(self, Self::Error(message) if message == SUPERSEDED)
+    }
+
+    /// Whether the write has not run because it is late, and could have undone another.
+    pub(crate) fn is_overtaken(&self) -> bool {
+        matches!(self, Self::Error(message) if message == OVERTAKEN)
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a connection needs of the store. A fuzzer puts one of its own in a [`Session`]'s place.
 
+use std::num::NonZero;
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -44,6 +45,15 @@ pub trait Store: Clone + Send + Sync + 'static {
         self.clone()
     }
 
+    /// As [`Session::for_connection`].
+    #[must_use]
+    fn for_connection(self, _: NonZero<u32>) -> Self {
+        self
+    }
+
+    /// As [`Session::note_position`].
+    fn note_position(&self, _: usize) {}
+
     /// As [`Session::get_batch`].
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions;
 
@@ -84,6 +94,14 @@ impl Store for Session {
 
     fn timed_from(&self, timing: Timing<Time>) -> Self {
         Session::timed_from(self, timing)
+    }
+
+    fn for_connection(self, number: NonZero<u32>) -> Self {
+        Session::for_connection(&self, number)
+    }
+
+    fn note_position(&self, shard: usize) {
+        Session::note_position(self, shard);
     }
 
     fn within(self, quota: Arc<dyn Quota>) -> Self {

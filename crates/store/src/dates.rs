@@ -1,5 +1,8 @@
 //! When each write of a request began, in log time.
 //!
+//! From format 14 on a proxy's writes are judged by their [origins](crate::origins). Their dates
+//! then serve only a leader that has yet to hear of that format, and the waiting writes of others.
+//!
 //! A client measures how long its writes have waited. It cannot know how long the network will hold
 //! an attempt, so it also says what it takes the log time to be, and a leader refuses the attempt
 //! if that is far off and one of its writes may give way. The leader then logs a span in which each

@@ -26,11 +26,16 @@ pub fn format_of_entry(entry: &Entry) -> u32 {
         | Action::Open { .. }
         | Action::Gap { .. }
         | Action::Evict(_) => FIRST,
+        Action::Remember { .. } | Action::Proxied { .. } => 14,
     };
     of_action.max(if dates.is_some() { 13 } else { FIRST })
 }
 
 /// That of a snapshot, which may be a leader's.
 pub fn format_of_snapshot(snapshot: &Snapshot) -> u32 {
-    if snapshot.state.changes.is_used() { 13 } else { FIRST }
+    match &snapshot.state {
+        state if state.rivals.is_started() => 14,
+        state if state.changes.is_used() => 13,
+        _ => FIRST,
+    }
 }

@@ -26,6 +26,7 @@ pub mod gate;
 mod history;
 pub mod hot;
 pub mod link;
+mod origins;
 mod reading;
 mod replica;
 mod request;
@@ -49,6 +50,7 @@ pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
 pub use format::{format_of_entry, format_of_snapshot};
 pub use history::{Holds, SPANS_MAX, Seen};
+pub use origins::{Origins, Sighting};
 pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target, is_passed_on};
 pub use replica::{
@@ -67,7 +69,9 @@ pub use vouching::{
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };
-pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Timing, Writer, WriterSet};
+pub use writer::{
+    Attempt, Ending, Hints, RETRY_TIME, Retry, Source, Step, Timing, Writer, WriterSet,
+};
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 3;

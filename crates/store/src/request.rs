@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_onto, take};
-use crate::{Change, Malformed, RETRY_TIME, Reply, Seen, Waits, Write, encode};
+use crate::{Change, Malformed, Origins, RETRY_TIME, Reply, Seen, Sighting, Waits, Write, encode};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
@@ -73,12 +74,16 @@ impl FlushWait {
 pub struct Delays {
     /// Set if its writes are dated. Only a cluster of format 13 or later may be sent or log that.
     pub writes: Option<Waits>,
+    /// Set if a proxy has sent it, and may take the cluster to be of format 14 or later.
+    pub origins: Option<Origins>,
     /// Set if it has a flush that can be late.
     pub flush: Option<FlushWait>,
 }
 
 /// Comes before an attempt's [`Waits`]. No [`FlushWait`] begins with it.
 const WAITS_TAG: u8 = 2;
+/// The same for its [`Origins`], which come next.
+const ORIGINS_TAG: u8 = 3;
 
 impl WriteRequest {
     /// Encodes one attempt at it.
@@ -87,6 +92,7 @@ impl WriteRequest {
             Some(waits) => encode(&(self, WAITS_TAG, waits)),
             None => encode(self),
         };
+        delays.origins.iter().for_each(|origins| encode_onto(&(ORIGINS_TAG, origins), &mut bytes));
         delays.flush.iter().for_each(|wait| encode_onto(wait, &mut bytes));
         bytes
     }
@@ -94,10 +100,10 @@ impl WriteRequest {
     /// The reverse of [`Self::encode_attempt`].
     pub fn decode_attempt(mut bytes: &[u8]) -> Result<(Self, Delays), Malformed> {
         let request = take(&mut bytes)?;
-        let has_waits = bytes.first() == Some(&WAITS_TAG);
-        let waits: Option<(u8, Waits)> = has_waits.then(|| take(&mut bytes)).transpose()?;
+        let writes = take_if_tagged(WAITS_TAG, &mut bytes)?;
+        let origins = take_if_tagged(ORIGINS_TAG, &mut bytes)?;
         let flush = (!bytes.is_empty()).then(|| take(&mut bytes)).transpose()?;
-        Ok((request, Delays { writes: waits.map(|(_, waits)| waits), flush }))
+        Ok((request, Delays { writes, origins, flush }))
     }
 
     /// Fails if it has a flush, or a write that would pass the quota. That is first made a request
@@ -110,6 +116,11 @@ impl WriteRequest {
             Some(before) => Err(Refusal::TooHeavy(before.max(1))),
         }
     }
+}
+
+fn take_if_tagged<T: DeserializeOwned>(tag: u8, bytes: &mut &[u8]) -> Result<Option<T>, Malformed> {
+    let is_there = bytes.first() == Some(&tag);
+    is_there.then(|| take::<(u8, T)>(bytes).map(|(_, value)| value)).transpose()
 }
 
 /// How far a shard's log has come. It is of committed entries, so it never falls.
@@ -139,6 +150,18 @@ pub enum Answer {
     Refused(Refusal),
     /// The replica lost the lead with this attempt in its log. It may yet run.
     Unknown,
+    /// As `Refused`, for an attempt that has [`Origins`] and is to be sent again.
+    Sighted(Refusal, Sighting),
+}
+
+impl Answer {
+    /// Why the attempt has not run, if it is refused.
+    pub fn refusal(&self) -> Option<Refusal> {
+        match *self {
+            Self::Refused(refusal) | Self::Sighted(refusal, _) => Some(refusal),
+            Self::Done(..) | Self::Unknown => None,
+        }
+    }
 }
 
 /// Why an attempt was refused.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use oncue::{TIMEOUT_MAX, Time};
@@ -32,8 +32,8 @@ pub struct Cache {
     /// Those of linearizable reads. They take less time than writes, so are judged apart.
     pub(super) barrier_gates: Arc<Gates>,
     pub(super) answered_at_caller: Arc<AtomicU64>,
-    /// Whether that map's format lets writes say how long they have waited.
-    dates_writes: Arc<AtomicBool>,
+    /// That of its last map, which decides what writes say of how long they have waited.
+    format: Arc<AtomicU32>,
     /// For reads and for writes, if they were chosen.
     timeouts: Option<(Duration, Duration)>,
 }
@@ -117,7 +117,7 @@ impl Cache {
             gates: Arc::default(),
             barrier_gates: Arc::default(),
             answered_at_caller: Arc::default(),
-            dates_writes: Arc::new(map.has_format_13().into()),
+            format: Arc::new(map.format().into()),
             timeouts: None,
         })
     }
@@ -154,7 +154,7 @@ impl Cache {
             let places = self.shards.iter().zip(first_calls);
             places.for_each(|(place, first_calls)| place.follow_copies(first_calls));
         }
-        self.dates_writes.store(map.has_format_13(), Ordering::Relaxed);
+        self.format.store(map.format(), Ordering::Relaxed);
         *before = map.clone();
         Ok(())
     }
@@ -177,9 +177,11 @@ impl Cache {
         self.timeouts.map_or(WRITE_TIMEOUT, |(_, write)| write)
     }
 
-    /// The date of a write that starts now, if the cluster takes dates.
-    pub(super) fn write_date(&self) -> Option<oncue_store::Time> {
-        self.dates_writes.load(Ordering::Relaxed).then(crate::now)
+    /// What a write of this `connection` that starts now may say of itself.
+    pub(super) fn source(&self, connection: u32) -> Option<oncue_store::Source> {
+        let format = self.format.load(Ordering::Relaxed);
+        let has_base = format >= 14;
+        (format >= 13).then(|| oncue_store::Source { at: crate::now(), connection, has_base })
     }
 
     /// When a read and a write that start now must end, in a session that has this `deadline`.

@@ -170,7 +170,7 @@ impl ShardPlace {
                 self.hear_of_founding(founding);
                 self.hear_of_epoch(told.unwrap_or_default());
             }
-        } else if matches!(answer, Answer::Refused(Refusal::NotLeader(_)))
+        } else if matches!(answer.refusal(), Some(Refusal::NotLeader(_)))
             && let Ok((_, news)) = decode::<(Answer, Whereabouts)>(response)
         {
             self.take_from_server(news);

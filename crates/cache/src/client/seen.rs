@@ -63,6 +63,10 @@ impl Sightings {
         (self.latest.load().into(), oldest.collect())
     }
 
+    pub(super) fn latest(&self) -> Seen {
+        self.latest.load()
+    }
+
     pub(super) fn all(&self) -> Vec<Seen> {
         let (unchecked, latest) = (self.unchecked.lock(), self.latest.load());
         let all = unchecked.iter().copied().filter(|&seen| seen != latest).chain([latest]);

@@ -1,5 +1,6 @@
 //! A client in the sense of the promises.
 
+use std::num::NonZero;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
@@ -35,6 +36,8 @@ pub struct Session {
     writers: ShardWriters,
     deadline: Time,
     timing: Option<Timing<Time>>,
+    /// Or zero.
+    connection: u32,
     quota: Option<Arc<dyn Quota>>,
 }
 
@@ -54,6 +57,7 @@ impl Session {
             writers: ShardWriters::own(),
             deadline: Time::NEVER,
             timing: None,
+            connection: 0,
             quota: None,
         }
     }
@@ -100,6 +104,23 @@ impl Session {
     #[must_use]
     pub fn shared_sibling(&self) -> Self {
         Self { writers: ShardWriters::shared(self.shard_count()), ..self.sibling() }
+    }
+
+    /// The same [shared sibling](Self::shared_sibling), for one of its proxy's clients. A patient
+    /// write that is late runs only if its shard can show that it undoes no other client's change,
+    /// and otherwise ends as [`OVERTAKEN`](crate::OVERTAKEN).
+    #[must_use]
+    pub fn for_connection(&self, number: NonZero<u32>) -> Self {
+        Self { connection: number.get(), ..self.clone() }
+    }
+
+    /// Has a shared sibling note how far it has seen a shard come. Its writes that are late later on
+    /// then need not fail for the changes so far.
+    ///
+    /// # Panics
+    /// If the cache has no such shard.
+    pub fn note_position(&self, shard: usize) {
+        self.writers.of(&self.routes, shard).stir();
     }
 
     /// Reads a key from any replica that has everything that this session has seen.
@@ -264,7 +285,7 @@ impl Session {
             return done(Outcome::Response(error));
         }
         self.writers.of(&self.routes, shard).write(
-            (write, self.timing),
+            (write, self.timing, self.connection),
             self.deadline,
             retry,
             caller,

@@ -379,7 +379,7 @@ fn ask_engine(
             return Err(Failure::Denied(text.into()));
         }
         let mut response = encode(&answer);
-        if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
+        if matches!(answer.refusal(), Some(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slot(slot), known));
         } else if let Answer::Done(_, progress) = answer
             && !known.names_epoch_of(progress.position)

@@ -25,7 +25,7 @@ use crate::memory::Account;
 use crate::order::Order;
 use crate::queue::{ClosedAt, Queue};
 use crate::reply;
-use crate::step::{Answer, Failure, Read};
+use crate::step::{Action, Answer, Failure, Read};
 use crate::store::Store;
 use crate::turns::{Turn, Waiting};
 use crate::window::Pacer;
@@ -54,6 +54,8 @@ pub(crate) struct Pipeline<'a, Session> {
     order: Order,
     queue: Queue,
     has_dropped_write: bool,
+    /// A late `noreply` write has failed, and its client is yet to ask for a reply.
+    owes_failure: bool,
     has_had_unheeded: bool,
     /// The keys of the writes that were taken without room. One for every shard has no key.
     overdrafts: Vec<Option<Box<[u8]>>>,
@@ -113,6 +115,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             order,
             queue,
             has_dropped_write: false,
+            owes_failure: false,
             has_had_unheeded: false,
             overdrafts: Vec::new(),
             waiting: Waiting::default(),
@@ -250,6 +253,26 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.queue.cut_after_lost_outcome(request);
     }
 
+    /// The same for a late `noreply` write. Many may fail in one outage, and a close would lose the
+    /// writes that are on their way, so that waits until the client has something to read.
+    fn fail_late_write(&mut self, request: usize, why: &str) {
+        if self.queue.owes_reply_after(request) || self.waiting.wants_reply() {
+            self.drop_write(request, why);
+        } else if !std::mem::replace(&mut self.owes_failure, true) {
+            tracing::warn!(
+                "a connection gets no more replies, since its noreply write ended as {why}"
+            );
+        }
+    }
+
+    /// Comes before a request that wants a reply is added.
+    pub(crate) fn close_if_write_has_failed(&mut self) {
+        if self.owes_failure {
+            self.has_dropped_write = true;
+            self.cut();
+        }
+    }
+
     /// Takes the outcomes that have come, and starts the steps that were waiting for them.
     pub(crate) fn poll_calls(&mut self, context: &mut Context) {
         self.poll_turn(context);
@@ -293,10 +316,13 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             (result, _) => result,
         };
         let result = result.map_err(|failure| {
+            let (request, is_flush) = (step.place.request, matches!(step.action, Action::Flush(_)));
             if failure.is_superseded() {
                 return Failure::Busy;
+            } else if failure.is_overtaken() && !is_flush && self.queue.is_noreply_write(request) {
+                self.fail_late_write(request, &reply::failure(&failure));
             } else if step.permit.is_some() {
-                self.drop_write(step.place.request, &reply::failure(&failure));
+                self.drop_write(request, &reply::failure(&failure));
             }
             failure
         });

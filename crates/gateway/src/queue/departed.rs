@@ -29,6 +29,10 @@ impl Departed {
         self.noreply.is_empty() && self.quiet.is_empty()
     }
 
+    pub(super) fn has_noreply(&self, request: usize) -> bool {
+        self.noreply.contains_key(&request)
+    }
+
     /// Whether this request, or a later one, is a quiet write that is here.
     pub(super) fn has_quiet_from(&self, request: usize) -> bool {
         self.quiet.range(request..).next().is_some()

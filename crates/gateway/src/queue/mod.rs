@@ -143,6 +143,20 @@ impl Queue {
         request < self.first_request
     }
 
+    /// Whether this request, which has an open step, is a write that gets no reply in any case.
+    pub(crate) fn is_noreply_write(&self, request: usize) -> bool {
+        match request.checked_sub(self.first_request) {
+            Some(index) => self.slots[index].noreply && self.slots[index].is_in_background(),
+            None => self.departed.has_noreply(request),
+        }
+    }
+
+    /// Whether a client waits for the reply to any later request.
+    pub(crate) fn owes_reply_after(&self, request: usize) -> bool {
+        let mut later = self.slots.iter().skip((request + 1).saturating_sub(self.first_request));
+        self.failed_read.is_some() || later.any(|slot| !slot.is_in_background())
+    }
+
     fn record_departed(&mut self, request: usize, result: &Result<Answer, Failure>) {
         if self.departed.end_step(request) && !binary::is_success(result) {
             self.cut_after_lost_outcome(request);

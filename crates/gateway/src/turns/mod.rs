@@ -132,6 +132,10 @@ impl<'a> Waiting<'a> {
         self.requests.is_empty()
     }
 
+    pub(crate) fn wants_reply(&self) -> bool {
+        self.requests.iter().any(|held| !held.request.is_unheeded())
+    }
+
     /// Whether more are to be read. Two show that the first is not alone. The rest wait more
     /// cheaply in the socket, since thousands of parsed requests would not fit in the CPU's cache.
     pub(crate) fn has_room(&self) -> bool {

@@ -353,7 +353,7 @@ impl ReadCopy {
             + match &self.stage {
                 Stage::Empty => 0,
                 Stage::Filling(filling) => filling.memory_bytes(),
-                Stage::Full(_, state) => state.table.memory_bytes() + state.changes.memory_bytes(),
+                Stage::Full(_, state) => state.table.memory_bytes() + state.changes_bytes(),
             }
     }
 

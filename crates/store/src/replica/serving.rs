@@ -12,12 +12,13 @@ use super::settings::PRESENCE;
 use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
 use crate::dates::Dates;
+use crate::origins::{Origin, TermStamp};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
 use crate::wire::Known;
 use crate::{
-    Answer, Delays, FlushWait, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Waits, Write,
-    WriteRequest, decode, encode,
+    Answer, Delays, FlushWait, Holds, Origins, Refusal, Reply, Seen, Sighting, Time,
+    VALUE_BYTES_MAX, Waits, Write, WriteRequest, decode, encode,
 };
 
 /// While something is waiting to expire, entries come at least this often, so that log time keeps
@@ -43,6 +44,8 @@ pub(super) struct Serving {
     pub(super) write_bytes: usize,
     barriers: BTreeMap<u64, u64>,
     last_barrier: u64,
+    /// The last term in which it proposed its limit for the shard's memory of rivals.
+    remembering_term: u64,
 }
 
 impl Serving {
@@ -114,7 +117,7 @@ impl Replica {
         self.now = now;
         self.notice_role();
         self.note_writer();
-        let id = (request.client, request.sequence);
+        let (id, is_proxied) = ((request.client, request.sequence), delays.origins.is_some());
         // A client counts its next expiry from the time in a refusal, so that must not be old.
         let is_fresh = now < self.serving.readable_until;
         if let Some(result) = self.state.settled(&request).filter(|_| self.life.trusted)
@@ -126,24 +129,30 @@ impl Replica {
                 }
                 refusal => refusal,
             });
-            return self.answer(ticket, result);
+            return match result {
+                Ok(_) => self.answer(ticket, result),
+                Err(refusal) => self.refuse(ticket, refusal, is_proxied),
+            };
         }
         if let Err(refusal) = self.check_leading() {
-            return self.answer(ticket, Err(refusal));
+            return self.refuse(ticket, refusal, is_proxied);
         }
         if let Some((tickets, _)) = self.serving.writes.get_mut(&id) {
             tickets.push(ticket);
         } else if let Err(refusal) = self.check_write(&request, delays.flush) {
-            return self.answer(ticket, Err(refusal));
+            return self.refuse(ticket, refusal, is_proxied);
         } else {
-            let waits = delays.writes.filter(|_| self.has_format_13());
-            let dates = match waits.map(|it| self.date_writes(&request, &it)).transpose() {
-                Ok(dates) => dates,
-                Err(refusal) => return self.answer(ticket, Err(refusal)),
+            let (dates, origins) = match self.place_writes(&request, delays) {
+                Ok(placed) => placed,
+                Err(refusal) => return self.refuse(ticket, refusal, is_proxied),
             };
             self.aim_releases(&mut request);
-            let writes = request.writes.len();
-            let data = self.encode_entry(Action::Write(request), dates);
+            let (writes, is_volatile) = (request.writes.len(), self.is_volatile());
+            let action = match origins {
+                Some(origins) => Action::Proxied { request, origins, is_volatile },
+                None => Action::Write(request),
+            };
+            let data = self.encode_entry(action, dates);
             self.serving.write_bytes += data.len();
             self.serving.writes.insert(id, (vec![ticket], data.len()));
             let weight_bytes = data.len() + writes * WRITE_WEIGHT_BYTES;
@@ -247,6 +256,58 @@ impl Replica {
         is_alone.then_some(()).ok_or(Refusal::Overtaken)
     }
 
+    /// What an entry is to say of when its writes began. One that has a base needs no date by which
+    /// to give way.
+    fn place_writes(
+        &mut self,
+        request: &WriteRequest,
+        Delays { writes, origins, .. }: Delays,
+    ) -> Result<(Option<Dates>, Option<Vec<Origin>>), Refusal> {
+        let mut waits = writes.filter(|_| self.has_format_13());
+        let origins = origins.filter(|_| self.has_format_14());
+        let each_wait = waits.iter_mut().flat_map(|it| &mut it.writes);
+        for (wait, (origin, _)) in each_wait.zip(origins.iter().flat_map(|it| &it.writes)) {
+            wait.least.take_if(|_| origin.guard.is_some());
+        }
+        let origins = origins.map(|it| self.find_late_writes(request, &it)).transpose()?;
+        Ok((waits.map(|it| self.date_writes(request, &it)).transpose()?, origins))
+    }
+
+    fn find_late_writes(
+        &mut self,
+        request: &WriteRequest,
+        origins: &Origins,
+    ) -> Result<Vec<Origin>, Refusal> {
+        if origins.writes.len() != request.writes.len() {
+            return Err(Refusal::Invalid);
+        }
+        let logged = origins.to_log(self.term_stamp(), (self.lineage().0, self.log_end().index));
+        logged.ok_or_else(|| Refusal::Unstamped { stamp_ms: self.log_time_ms() })
+    }
+
+    fn term_stamp(&self) -> TermStamp {
+        TermStamp { term: self.term(), time: self.now }
+    }
+
+    fn has_format_14(&self) -> bool {
+        self.format >= 14
+    }
+
+    /// As leader, has the shard remember its changes. It does so before any write needs that, since
+    /// a late one fails unless the memory reaches back to its base.
+    fn remember_if_due(&mut self) {
+        let changes_max = self.settings.limits.rivals;
+        if self.has_format_14()
+            && self.serving.remembering_term != self.term()
+            && self.state.summary.term == self.term()
+            && !self.state.rivals.has_limit(changes_max)
+            && self.leads()
+            && self.propose(Action::Remember { changes_max })
+        {
+            self.serving.remembering_term = self.term();
+        }
+    }
+
     fn date_writes(&mut self, request: &WriteRequest, waits: &Waits) -> Result<Dates, Refusal> {
         if waits.writes.len() != request.writes.len() {
             return Err(Refusal::Invalid);
@@ -291,6 +352,7 @@ impl Replica {
 
     /// As leader, moves log time on when something depends on it and no write has.
     pub(super) fn tick_if_due(&mut self) {
+        self.remember_if_due();
         let crowded = self.is_crowded();
         let Some(due_ms) = self.state.next_due_ms().or(crowded.then_some(u64::MAX)) else { return };
         let idle = self.leads() && self.log_end().index == self.state.summary.index;
@@ -350,6 +412,19 @@ impl Replica {
         self.outputs.extend(tickets.map(|ticket| Output::Answer(ticket, Answer::Unknown)));
         (serving.write_tickets, serving.write_bytes) = (0, 0);
         serving.claiming.clear();
+    }
+
+    /// A proxy that is to send its attempt again is told what may keep its writes from failing.
+    fn refuse(&mut self, ticket: u64, refusal: Refusal, is_proxied: bool) {
+        use Refusal::{Expired, ExpiredAt, NotLeader, Unstamped};
+        let goes_again =
+            matches!(refusal, NotLeader(_) | Expired { .. } | ExpiredAt { .. } | Unstamped { .. });
+        if !(is_proxied && goes_again) {
+            return self.answer(ticket, Err(refusal));
+        }
+        let position = if self.life.trusted { self.progress().position } else { 0 };
+        let sighting = Sighting { position, stamp: self.leads().then(|| self.term_stamp()) };
+        self.outputs.push_back(Output::Answer(ticket, Answer::Sighted(refusal, sighting)));
     }
 
     fn answer(&mut self, ticket: u64, result: Result<Vec<Reply>, Refusal>) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::Changes;
+use crate::state::{CHANGE_BYTES, Changes};
 use crate::usage::headroom_bytes;
 use crate::{Member, Roster, Table, Time};
 
@@ -32,6 +32,9 @@ pub(crate) const FRESHNESS: Duration = Duration::from_millis(500);
 pub(super) const STALENESS_MAX: Duration = Duration::from_millis(900);
 /// A flush that takes longer counts as a disk without room.
 pub(super) const FLUSH_STALL: Duration = Duration::from_millis(150);
+
+/// A server's shards may take one part in this many of its memory limit for [`Limits::rivals`].
+const RIVALS_PARTS: u64 = 32;
 
 /// The first multiple of `interval` after `now`.
 pub(crate) fn next_multiple(now: Time, interval: Duration) -> Time {
@@ -69,8 +72,11 @@ pub struct Limits {
     pub log_on_disk_bytes: u64,
     /// Clients that have written in the last few seconds. Further ones are refused.
     pub clients: usize,
-    /// Changes of the last minute that the shard remembers while this replica leads it.
+    /// Changes of the last minute that the shard remembers by their dates, while this replica
+    /// leads it.
     pub changes: u32,
+    /// The same for those of the last three that it remembers for gateways, from format 14 on.
+    pub rivals: u32,
     /// Attempts and barriers that wait for an answer.
     pub waiting: usize,
     /// The size of the requests that wait for an answer.
@@ -87,8 +93,8 @@ impl Limits {
         let (usual, parts) = (Self::default(), (replicas as u64).div_ceil(3).clamp(1, 16));
         let (log_tail_bytes, log_on_disk_bytes) =
             (usual.log_tail_bytes / parts, usual.log_on_disk_bytes / parts);
-        let changes = usual.changes >> parts.ilog2();
-        Self { log_tail_bytes, log_on_disk_bytes, changes, ..usual }
+        let [changes, rivals] = [usual.changes, usual.rivals].map(|it| it >> parts.ilog2());
+        Self { log_tail_bytes, log_on_disk_bytes, changes, rivals, ..usual }
     }
 
     /// The same, cut so that the log which so many replicas always keep leaves most of the room
@@ -97,7 +103,9 @@ impl Limits {
     pub fn within(self, memory_limit_bytes: u64, replicas: usize) -> Self {
         let share_bytes = headroom_bytes(memory_limit_bytes) / 4 / replicas.max(1) as u64;
         let changes = self.changes.min(Changes::count_within(share_bytes / 2));
-        Self { log_tail_bytes: self.log_tail_bytes.min(share_bytes), changes, ..self }
+        let fitting = memory_limit_bytes / RIVALS_PARTS / replicas.max(1) as u64 / CHANGE_BYTES;
+        let rivals = fitting.min(self.rivals.into()) as u32;
+        Self { log_tail_bytes: self.log_tail_bytes.min(share_bytes), changes, rivals, ..self }
     }
 
     pub(super) fn log_for_present_bytes(&self) -> u64 {
@@ -113,6 +121,7 @@ impl Default for Limits {
             log_on_disk_bytes: 16 << 20,
             clients: 1 << 16,
             changes: 1 << 17,
+            rivals: 1 << 19,
             waiting: 4096,
             waiting_bytes: 16 << 20,
             is_volatile: false,

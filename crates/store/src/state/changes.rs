@@ -1,5 +1,8 @@
 //! A shard's memory of its last minute's changes, which tells whether a late write is *overtaken*.
 //!
+//! From format 14 on, a gateway's writes are judged by [`rivals`](super::rivals) instead. This is
+//! for the patient writes of other clients, and of gateways that have yet to be upgraded.
+//!
 //! A write that nobody awaits can wait out a fault at its client, while another client changes its
 //! key. It is overtaken if it began well before that change did, and would have left no trace had
 //! it run just before. It then counts as having done so, and does not run. In any doubt it runs.
@@ -112,7 +115,7 @@ impl Changes {
         &mut self,
         (request, dates): (&WriteRequest, Option<&Dates>),
         saved_ms: u64,
-        mut run: impl FnMut(&Write) -> Reply,
+        mut run: impl FnMut(usize, &Write) -> Reply,
     ) -> Vec<Reply> {
         self.forget_before(saved_ms.saturating_sub(RETRY_TIME.as_millis() as u64));
         let ages = dates.map_or(&[][..], |dates| &dates.ages);
@@ -126,7 +129,11 @@ impl Changes {
             {
                 return OVERTAKEN_REPLY;
             }
-            let reply = run(write);
+            let reply = run(index, write);
+            if reply == OVERTAKEN_REPLY && !matches!(write.change, Change::FlushAll(_)) {
+                // It has met a rival, and so has not run.
+                return reply;
+            }
             let (client, effect) = (request.client as u32, Effect::of(&write.change, reply));
             let age_ms = age.and_then(|age| age.most_ms.try_into().ok()).unwrap_or(u16::MAX);
             let noted = Noted { key_hash, saved_ms, client, age_ms, effect };
@@ -293,7 +300,7 @@ impl Effect {
 }
 
 /// Whether it can give a value to a key that has none.
-fn may_create(change: &Change) -> bool {
+pub(super) fn may_create(change: &Change) -> bool {
     let Change::Conditional(change) = change else {
         return matches!(change, Change::Set(_) | Change::Restore(_) | Change::Add(_));
     };

@@ -90,6 +90,7 @@ impl State {
                     FlushDoubt::SparesAfter(cas) => self.table.flush_up_to(cas),
                 }
                 summary.doubtful_cas_max = if self.table.keys() > 0 { summary.last_cas } else { 0 };
+                self.rivals.note_flush((summary.index, summary.time_ms));
                 self.set_flush(NEVER_MS);
             }
             (left_ms, FlushDoubt::EarlierByMs(doubt_ms)) if left_ms <= doubt_ms => {

@@ -11,6 +11,7 @@ mod offers;
 mod operations;
 mod replay;
 mod results;
+mod rivals;
 mod scan;
 mod snapshot;
 #[cfg(test)]
@@ -29,6 +30,8 @@ use raft::eraftpb::Entry;
 pub(crate) use replay::Replay;
 pub use replay::Unsure;
 use results::{Record, Results};
+pub(crate) use rivals::CHANGE_BYTES;
+use rivals::Rivals;
 pub use scan::{ScanCursor, ScanPart};
 use serde::{Deserialize, Serialize};
 pub(crate) use snapshot::{CHUNK_BYTES, Chunks};
@@ -37,6 +40,7 @@ pub use snapshot::{Snapshot, SnapshotReader};
 use crate::batch::EntryRef;
 use crate::dates::Dates;
 use crate::history::{History, Holds, Seen, hash_after};
+use crate::origins::Origin;
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
 use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS, Part};
 use crate::wire::Known;
@@ -76,7 +80,10 @@ impl Command {
 
     /// The keys that it writes to.
     pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        let writes = if let Action::Write(request) = &self.action { &*request.writes } else { &[] };
+        let writes = match &self.action {
+            Action::Write(request) | Action::Proxied { request, .. } => &*request.writes,
+            _ => &[],
+        };
         writes.iter().map(|write| &*write.key)
     }
 }
@@ -106,6 +113,17 @@ pub(crate) enum Action {
     },
     /// Makes room in a volatile shard; see `replica::eviction`.
     Evict(Eviction),
+    /// Says how many changes the shard remembers for late writes; see `rivals`. Replicas must
+    /// agree, whatever their own limits. This and the next come only from format 14 on.
+    Remember {
+        changes_max: u32,
+    },
+    /// As `Write`, with an origin for each write.
+    Proxied {
+        request: WriteRequest,
+        origins: Vec<Origin>,
+        is_volatile: bool,
+    },
 }
 
 /// What became of a request in the log.
@@ -172,6 +190,7 @@ pub(crate) struct State {
     pub(crate) authors: Authors,
     claims: Claims,
     pub(crate) changes: Changes,
+    pub(crate) rivals: Rivals,
 }
 
 /// A shard as of one position in its log. It never changes, and any thread may read it.
@@ -352,8 +371,13 @@ impl State {
             evictions: 0,
             doubtful_cas_max: 0,
         };
-        let (results, authors, claims, changes) = Default::default();
-        Self { summary, results, table, authors, claims, changes }
+        let (results, authors, claims, changes, rivals) = Default::default();
+        Self { summary, results, table, authors, claims, changes, rivals }
+    }
+
+    /// What it takes to remember its last changes.
+    pub(crate) fn changes_bytes(&self) -> u64 {
+        self.changes.memory_bytes() + self.rivals.memory_bytes()
     }
 
     pub(crate) fn view(
@@ -441,17 +465,26 @@ impl State {
                 // The leaver's log ends about here, and its copy is kept until that can be checked.
                 self.summary.history.pin(entry.index.saturating_sub(ENTRIES_APART));
             }
+            Action::Remember { changes_max } => self.rivals.remember(changes_max, entry.index),
             Action::Write(request) => {
-                let settled = self.settled(&request);
-                let result = settled.unwrap_or_else(|| Ok(self.run_request(&request, dates)));
-                return Some(Applied {
-                    client: request.client,
-                    sequence: request.sequence,
-                    result,
-                });
+                return Some(self.apply_request(&request, dates, (&[], false)));
+            }
+            Action::Proxied { request, origins, is_volatile } => {
+                return Some(self.apply_request(&request, dates, (&origins, is_volatile)));
             }
         }
         None
+    }
+
+    fn apply_request(
+        &mut self,
+        request: &WriteRequest,
+        dates: Option<Dates>,
+        origins: (&[Origin], bool),
+    ) -> Applied {
+        let settled = self.settled(request);
+        let result = settled.unwrap_or_else(|| Ok(self.run_request(request, dates, origins)));
+        Applied { client: request.client, sequence: request.sequence, result }
     }
 
     /// The result of a request that must not run (again), or `None` if it may.
@@ -465,11 +498,19 @@ impl State {
         }
     }
 
-    fn run_request(&mut self, request: &WriteRequest, dates: Option<Dates>) -> Vec<Reply> {
+    fn run_request(
+        &mut self,
+        request: &WriteRequest,
+        dates: Option<Dates>,
+        (origins, is_volatile): (&[Origin], bool),
+    ) -> Vec<Reply> {
         let cas_before = self.summary.last_cas;
         let (mut changes, time_ms) = (std::mem::take(&mut self.changes), self.summary.time_ms);
-        let replies =
-            changes.run_unless_overtaken((request, dates.as_ref()), time_ms, |it| self.run(it));
+        let mut judge = self.rivals.judge(request, is_volatile, origins);
+        let run = |index, write: &_| {
+            self.run_judged(&mut judge, write, origins.get(index).copied().unwrap_or_default())
+        };
+        let replies = changes.run_unless_overtaken((request, dates.as_ref()), time_ms, run);
         self.changes = changes;
         let &WriteRequest { client, sequence, expires_ms, .. } = request;
         if self.summary.last_cas != cas_before {

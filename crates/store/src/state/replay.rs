@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 use super::changes::lateness;
 use super::{Action, Command, State};
 use crate::dates::Age;
+use crate::origins::Origin;
 use crate::{Change, Conditional, Edit, Malformed, Write, WriteRequest};
 
 /// What to make of a write that comes after a loss, and whose outcome depends on what is lost.
@@ -52,11 +53,19 @@ impl Replay {
         let mut command = Command::of(entry)?;
         if let Some(loss) = &mut self.loss {
             let has_same_leader = *loss.term.get_or_insert(entry.term) == entry.term;
-            if let Some(Command { action: Action::Write(request), dates, .. }) = &mut command
-                && state.settled(request).is_none()
-            {
-                let ages = dates.as_ref().map_or(&[][..], |dates| &dates.ages);
-                loss.sift((request, ages), has_same_leader, self.unsure);
+            let (request, origins, dates) = match &mut command {
+                Some(Command { action: Action::Write(request), dates, .. }) => {
+                    (Some(request), None, dates.as_ref())
+                }
+                Some(Command {
+                    action: Action::Proxied { request, origins, .. }, dates, ..
+                }) => (Some(request), Some(origins), dates.as_ref()),
+                _ => (None, None, None),
+            };
+            if let Some(request) = request.filter(|it| state.settled(it).is_none()) {
+                let ages = dates.map_or(&[][..], |dates| &dates.ages);
+                let origins = origins.map_or(&mut [][..], |origins| origins);
+                loss.sift((request, ages, origins), has_same_leader, self.unsure);
             }
         }
         state.run_command(entry, command);
@@ -67,14 +76,17 @@ impl Replay {
 impl Loss {
     fn sift(
         &mut self,
-        (request, ages): (&mut WriteRequest, &[Age]),
+        (request, ages, origins): (&mut WriteRequest, &[Age], &mut [Origin]),
         has_same_leader: bool,
         unsure: Unsure,
     ) {
         // A later leader may have logged a lost request again, and that copy did not run.
         let has_run = !self.clients.insert(request.client) || has_same_leader;
         for (index, write) in request.writes.iter_mut().enumerate() {
-            let is_prompt = ages.get(index).and_then(|age| lateness(write, age)).is_none();
+            // What is left of the memory cannot judge it, and most late writes run.
+            let guard = origins.get_mut(index).and_then(|origin| origin.guard.take());
+            let is_prompt =
+                guard.is_none() && ages.get(index).and_then(|age| lateness(write, age)).is_none();
             let is_sure = self.absent_keys.remove(&write.key) || is_independent(&write.change);
             let is_sure = is_sure && is_prompt;
             if has_run && is_prompt && write.change == Change::Delete {

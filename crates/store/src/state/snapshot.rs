@@ -6,6 +6,7 @@ use super::authors::Authors;
 use super::changes::Noted;
 use super::offers::{Next, Offers, Remains, Wants};
 use super::results::Record;
+use super::rivals::{Block, Head};
 use super::{State, Summary};
 use crate::date::Date;
 use crate::history::Hashes;
@@ -56,6 +57,9 @@ enum Piece<'a> {
     /// These two come only from format 13 on.
     ChangesMax(u32),
     Change(Noted),
+    /// These two come only from format 14 on.
+    RivalsHead(Head),
+    Rivals(Block),
 }
 
 impl Snapshot {
@@ -93,13 +97,15 @@ pub(crate) struct Chunks {
 
 impl Chunks {
     pub(crate) fn new(Snapshot { state, epoch, hashes, date }: Snapshot) -> Self {
-        let State { summary, results, table, changes, .. } = state;
+        let State { summary, results, table, changes, rivals, .. } = state;
         let start = encode(&Piece::Start { summary: &encode(&summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let date = date.map(|date| encode(&Piece::Date(date)));
         let limit = (changes.count_max > 0).then_some(Piece::ChangesMax(changes.count_max));
         let changes = limit.into_iter().chain(changes.into_noted().map(Piece::Change));
-        let changes = changes.map(|piece| encode(&piece));
+        let rivals_head = rivals.head.map(Piece::RivalsHead);
+        let rivals = rivals_head.into_iter().chain(rivals.into_blocks().map(Piece::Rivals));
+        let changes = changes.chain(rivals).map(|piece| encode(&piece));
         let head =
             Box::new(std::iter::once(start).chain(date.clone()).chain(records).chain(changes));
         Self {
@@ -179,9 +185,9 @@ impl SnapshotReader {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        let State { table, results, changes, .. } = &self.snapshot.state;
+        let state @ State { table, results, .. } = &self.snapshot.state;
         let table = self.remains.as_ref().map_or(table, |remains| &remains.table);
-        table.memory_bytes() + RECORD_BYTES * results.len() as u64 + changes.memory_bytes()
+        table.memory_bytes() + RECORD_BYTES * results.len() as u64 + state.changes_bytes()
     }
 
     /// A table with every item that it has, and any other that it holds.
@@ -223,6 +229,8 @@ impl SnapshotReader {
                 }
                 (Piece::ChangesMax(count), 1..) => state.changes.count_max = count,
                 (Piece::Change(noted), 1..) => state.changes.restore(noted),
+                (Piece::RivalsHead(head), 1..) => state.rivals.head = Some(head),
+                (Piece::Rivals(block), 1..) => state.rivals.restore(block),
                 (Piece::Item(header, body), 1..) => {
                     let item = Item::from_parts(header, body).ok_or(Malformed)?;
                     self.remains.iter_mut().for_each(|remains| remains.table.put(&item));

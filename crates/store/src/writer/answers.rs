@@ -1,10 +1,9 @@
 //! What a writer makes of the answer to an attempt.
 
-use super::date::WriteDate;
 use super::pending::{Callers, Due};
 use super::{ATTEMPT_TIME, Ending, Hints, Phase, Writer, backlog, size_time};
 use crate::state::OVERTAKEN_REPLY;
-use crate::{Answer, Refusal, Reply, Time};
+use crate::{Answer, Refusal, Reply, Sighting, Time};
 
 /// Enough to be redirected and to learn the log time. Later attempts wait for an election, so they
 /// pause first.
@@ -55,7 +54,11 @@ impl<Tag> Writer<Tag> {
                 flight.stale_stamps = 0;
                 self.leader = after(self.leader);
             }
-            Answer::Refused(refusal) => {
+            Answer::Refused(refusal) | Answer::Sighted(refusal, _) => {
+                if let Answer::Sighted(_, Sighting { position, stamp }) = answer {
+                    self.sighted = self.sighted.max(position);
+                    self.new_term_stamp = stamp.map(|stamp| (stamp, flight.sent_at));
+                }
                 if let Refusal::ExpiredAt { stamp_ms, .. } = refusal {
                     self.new_stamp = Some((stamp_ms, flight.sent_at));
                 }
@@ -172,8 +175,11 @@ impl<Tag> Writer<Tag> {
         let flight = self.flight.take().expect("only a flight can end");
         // Each write is followed by a poll, so any that came after a claim's deadline shows here.
         let hear = |(callers, reply): (Callers<Tag>, Reply)| {
-            if reply == OVERTAKEN_REPLY && callers.date.is_some_and(WriteDate::may_give_way) {
-                callers.end(Ending::Superseded, &mut self.ended);
+            if let Some(date) = callers.date.filter(|it| it.may_give_way())
+                && reply == OVERTAKEN_REPLY
+            {
+                let ending = if date.is_proxied() { Ending::Overtaken } else { Ending::Superseded };
+                callers.end(ending, &mut self.ended);
                 return None;
             }
             callers.hear(reply, self.polled_at, &mut self.ended)

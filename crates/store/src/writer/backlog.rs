@@ -181,7 +181,7 @@ impl<Tag> Backlog<Tag> {
                 erasing.push((write, callers));
             } else if let Some(index) = next_deletes.get(&write.key).copied().or(next_flush) {
                 callers.end_due(Due::unless_patient(Time::MAX), false, ended);
-                erasing[index].1.adopt(callers);
+                erasing[index].1.adopt(callers, ended);
             } else if is_passed {
                 // It is not needless, since it would have been read until the flush is due.
                 callers.end(Ending::Busy, ended);

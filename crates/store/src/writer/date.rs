@@ -1,40 +1,73 @@
-//! When a write began, so that a shard can tell which of two clients' writes is the later.
+//! When a write began and who sent it, so that a shard can tell what it must not undo.
 
-use super::Timing;
+use super::trail::Trail;
+use super::{Source, Timing};
 use crate::dates::{LeastWait, Wait, whole_ms};
-use crate::{Stamp, Time};
+use crate::origins::{Guard, Origin};
+use crate::{PROMPT_TIME, Stamp, Time};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct WriteDate {
     earliest: Time,
-    /// Set if nobody awaits its reply, so that it may give way. Unless it lay unread, this is when
-    /// its writer took it, which is after any read that its caller made first. With the log time
-    /// then, if that is known.
-    latest: Option<(Time, Option<u64>)>,
-    was_unread: bool,
+    /// Set if nobody awaits its reply, so that it may give way: the moment from which it counts,
+    /// with the log time then, if that is known.
+    since: Option<(Time, Option<u64>)>,
+    /// Its writer took it late, and so may have taken later writes first.
+    is_held: bool,
+    /// These two are as in its [`Source`].
+    connection: u32,
+    has_base: bool,
 }
 
 impl WriteDate {
+    /// A proxy's write fails if it gives way, so it may count from too early a moment. Any other
+    /// passes for saved, and must count from one that is after any read which its caller made first.
     pub(super) fn new(
-        (now, stamp): (Time, Option<Stamp>),
+        (source, stamp): (Source, Option<Stamp>),
         timing: Option<Timing>,
         may_give_way: bool,
     ) -> Self {
+        let (Source { at: now, connection, has_base }, is_proxied) =
+            (source, source.connection > 0);
         let earliest = timing.map_or(now, |it| it.from.saturating_sub(it.doubt).min(now));
-        let unread = timing.filter(|it| !it.unread.is_zero());
-        let latest = unread.map_or(now, |it| it.from.saturating_sub(it.unread));
-        let reckon = || (latest, stamp.and_then(|stamp| stamp.reckon_ms(latest)));
-        Self { earliest, latest: may_give_way.then(reckon), was_unread: unread.is_some() }
+        let unread = timing.filter(|it| is_proxied || !it.unread.is_zero());
+        let since = unread.map_or(now, |it| it.from.saturating_sub(it.unread).min(now));
+        let reckon = |stamp: Stamp| match is_proxied {
+            true => Some(stamp.reckon_ms(now)?.saturating_sub(whole_ms(now - since).into())),
+            false => stamp.reckon_ms(since),
+        };
+        Self {
+            earliest: earliest.min(since),
+            since: may_give_way.then(|| (since, stamp.and_then(reckon))),
+            is_held: if is_proxied { now - since > PROMPT_TIME } else { unread.is_some() },
+            connection,
+            has_base: has_base && is_proxied,
+        }
+    }
+
+    /// Whether it is known to be later than `other`, which its writer took before it.
+    pub(super) fn follows(self, other: Option<Self>) -> bool {
+        !self.is_proxied()
+            || !self.is_held
+            || other.is_some_and(|it| it.connection == self.connection)
     }
 
     /// The date of a write that takes the place of others, which its writer took before it. If it
-    /// lay unread they may be the later, and must not give way with it.
+    /// lay unread they may be the later, and must not pass for saved by giving way with it.
     pub(super) fn adopting(self) -> Self {
-        Self { latest: self.latest.filter(|_| !self.was_unread), ..self }
+        Self { since: self.since.filter(|_| self.is_proxied() || !self.is_held), ..self }
     }
 
     pub(super) fn may_give_way(self) -> bool {
-        self.latest.is_some()
+        self.since.is_some()
+    }
+
+    pub(super) fn is_proxied(self) -> bool {
+        self.connection > 0
+    }
+
+    pub(super) fn has_base(self) -> bool {
+        self.has_base
     }
 
     /// A write that has no date neither overtakes another nor gives way.
@@ -42,9 +75,19 @@ impl WriteDate {
         let since = |then| whole_ms(now.saturating_sub(then));
         Wait {
             most_ms: date.map_or(u32::MAX, |date| since(date.earliest)),
-            least: date.and_then(|Self { latest, was_unread, .. }| {
-                latest.map(|(at, began_ms)| LeastWait { ms: since(at), began_ms, was_unread })
+            least: date.and_then(|date| {
+                let (at, began_ms) = date.since?;
+                Some(LeastWait { ms: since(at), began_ms, was_unread: date.is_held })
             }),
         }
+    }
+
+    /// With how long it has waited.
+    pub(super) fn origin(self, trail: Option<&Trail>, now: Time) -> (Origin, u32) {
+        let since = self.since.filter(|_| self.has_base).map(|(at, _)| at);
+        let base = |at| trail.map_or(0, |trail| trail.position_by(at + PROMPT_TIME));
+        let guard = since.map(|at| Guard { base: base(at), is_held: self.is_held });
+        let waited_ms = since.map_or(0, |at| whole_ms(now.saturating_sub(at)));
+        (Origin { connection: self.connection, guard }, waited_ms)
     }
 }

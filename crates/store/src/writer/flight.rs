@@ -6,9 +6,11 @@ use super::backlog::is_flush;
 use super::date::WriteDate;
 use super::pending::{Callers, Due, Ended, Pending};
 use super::queue::Queue;
+use super::trail::Trail;
 use super::{REQUEST_BYTES_MAX, RETRY_TIME};
+use crate::origins::HeardStamp;
 use crate::request::REQUEST_WRITES_MAX;
-use crate::{FlushWait, Stamp, Time, Waits, Write, WriteRequest};
+use crate::{FlushWait, Origins, Stamp, Time, Waits, Write, WriteRequest};
 
 #[derive(Debug)]
 pub(super) struct Flight<Tag> {
@@ -133,6 +135,22 @@ impl<Tag> Flight<Tag> {
             left_ms: stamp.and_then(|stamp| stamp.reckon_ms(now)),
             round_trip_ms: stamp.map_or(0, Stamp::round_trip_ms),
             writes: dates.take(count).map(|date| WriteDate::wait(date, now)).collect(),
+        })
+    }
+
+    /// The same, if any of them is a proxy's in a cluster of format 14.
+    pub(super) fn origins(
+        &self,
+        stamp: Option<HeardStamp>,
+        trail: Option<&Trail>,
+        now: Time,
+    ) -> Option<Origins> {
+        let dates = self.callers[..self.request.writes.len()].iter().map(|it| it.date);
+        let count = if self.probe.is_some() { 0 } else { usize::MAX };
+        let origin = |date: Option<WriteDate>| date.map(|it| it.origin(trail, now));
+        dates.clone().flatten().any(WriteDate::has_base).then(|| Origins {
+            stamp: stamp.and_then(|stamp| stamp.shown_at(now)),
+            writes: dates.take(count).map(|date| origin(date).unwrap_or_default()).collect(),
         })
     }
 

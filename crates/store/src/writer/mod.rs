@@ -19,6 +19,7 @@ mod queue;
 mod sending;
 mod set;
 mod terms;
+mod trail;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,8 +32,10 @@ pub use self::hints::Hints;
 use self::pending::{Callers, Ended};
 use self::queue::Queue;
 pub use self::set::WriterSet;
-pub use self::terms::{Attempt, Ending, Retry, Step, Timing};
+pub use self::terms::{Attempt, Ending, Retry, Source, Step, Timing};
+use self::trail::Trail;
 use crate::gate::Verdict;
+use crate::origins::{HeardStamp, TermStamp};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX, SHARED_LIFE_MS};
 use crate::{Progress, Stamp, Time, Write};
 
@@ -76,6 +79,13 @@ pub struct Writer<Tag> {
     stamp: Option<Stamp>,
     /// A stamp, and when it was asked for, until the next poll tells when it came.
     new_stamp: Option<(u64, Time)>,
+    /// These two are the same for its writes' origins.
+    term_stamp: Option<HeardStamp>,
+    new_term_stamp: Option<(TermStamp, Time)>,
+    /// The latest position that it has heard of, other than by a saved write.
+    sighted: u64,
+    /// Only the main writer of a proxy has one.
+    trail: Option<Trail>,
     is_shared: bool,
     is_volatile: bool,
     /// A gate has refused it since its latest attempt.
@@ -116,6 +126,10 @@ impl<Tag> Writer<Tag> {
             unanswered_at: None,
             stamp: None,
             new_stamp: None,
+            term_stamp: None,
+            new_term_stamp: None,
+            sighted: 0,
+            trail: None,
             is_shared: false,
             is_volatile: false,
             is_crowded: false,
@@ -187,7 +201,7 @@ impl<Tag> Writer<Tag> {
     fn push_timed(
         &mut self,
         (mut write, timing): (Write, Option<Timing>),
-        (date, deadline): (Option<Time>, Time),
+        (source, deadline): (Option<Source>, Time),
         retry: Retry,
         tag: Tag,
     ) {
@@ -201,7 +215,7 @@ impl<Tag> Writer<Tag> {
         let is_date = timing.is_some_and(|it| it.is_date);
         let mut callers = Callers::new((&write, timing), deadline, retry, tag, self.writes_taken);
         let may_give_way = retry == Retry::Patiently && !backlog::is_flush(&write);
-        callers.date = date.map(|now| WriteDate::new((now, self.stamp), timing, may_give_way));
+        callers.date = source.map(|it| WriteDate::new((it, self.stamp), timing, may_give_way));
         let sent_at = callers.timed_at().unwrap_or(self.polled_at);
         self.expiring.note_follower(&write, sent_at, callers.has_patient());
         if callers.has_patient()
@@ -227,6 +241,12 @@ impl<Tag> Writer<Tag> {
     pub fn hints(&self) -> Hints {
         let Self { leader, stamp, time_heard_at: heard_at, unanswered_at, .. } = *self;
         Hints { leader, time_ms: self.known.time_ms, heard_at, unanswered_at, stamp }
+    }
+
+    /// Takes a position of the shard's log that was heard of before the time of the next poll. The
+    /// fresher those are, the fewer of a proxy's late writes fail needlessly.
+    pub fn hear_of(&mut self, position: u64) {
+        self.sighted = self.sighted.max(position);
     }
 
     /// Takes the hints of another writer.

@@ -130,7 +130,11 @@ impl<Tag> Callers<Tag> {
         self.list.iter().map(|caller| (caller.deadline, caller.retry == Retry::Briefly))
     }
 
-    pub(super) fn adopt(&mut self, others: Self) {
+    /// Takes on the callers of a write that it would erase, unless that may be the later.
+    pub(super) fn adopt(&mut self, others: Self, ended: &mut Ended<Tag>) {
+        if self.date.is_some_and(|date| !date.follows(others.date)) {
+            return others.end(Ending::Busy, ended);
+        }
         self.date = self.date.map(WriteDate::adopting);
         self.list.extend(others.list.into_iter().map(|it| Caller { is_adopted: true, ..it }));
     }

@@ -6,6 +6,7 @@ use super::flight::Flight;
 use super::pending::Due;
 use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, RETRY_TIME, Step, Writer, size_time};
 use crate::gate::Verdict;
+use crate::origins::HeardStamp;
 use crate::{Delays, Stamp, Time, WriteRequest};
 
 /// A patient request that has had so many is waiting out an outage, and leaves longer pauses.
@@ -38,6 +39,12 @@ impl<Tag> Writer<Tag> {
         self.polled_at = now;
         if let Some((time_ms, asked_at)) = self.new_stamp.take() {
             self.stamp = Some(Stamp { time_ms, asked_at, heard_at: now });
+        }
+        if let Some((stamp, asked_at)) = self.new_term_stamp.take() {
+            self.term_stamp = Some(HeardStamp { stamp, asked_at, heard_at: now });
+        }
+        if let Some(trail) = &mut self.trail {
+            trail.note(self.sighted.max(self.known.position), now);
         }
         if let Some(flush) = self.delayed_flushes.back_mut().filter(|it| now < it.due_at) {
             flush.last_number = self.writes_taken;
@@ -158,7 +165,11 @@ impl<Tag> Writer<Tag> {
             }
         }
         flight.update(now);
-        let delays = Delays { writes: flight.waits(self.stamp, now), flush: flight.flush_wait() };
+        let delays = Delays {
+            writes: flight.waits(self.stamp, now),
+            origins: flight.origins(self.term_stamp, self.trail.as_ref(), now),
+            flush: flight.flush_wait(),
+        };
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),

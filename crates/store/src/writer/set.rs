@@ -5,7 +5,7 @@
 //! that key, and flushes, wait until it has ended. If it timed out they wait for a *fence*: a later
 //! request of the same bypass, which changes nothing, and after which the shard would drop it.
 
-use super::{Ending, RETRY_TIME, Retry, Timing, Writer};
+use super::{Ending, RETRY_TIME, Retry, Source, Timing, Trail, Writer};
 use crate::request::CLIENT_NAMES_MAX;
 use crate::{Change, Time, Write};
 
@@ -36,7 +36,8 @@ struct Bypass<Tag> {
 
 impl<Tag> WriterSet<Tag> {
     /// The bypasses are named by the next few numbers after `main`'s client.
-    pub fn new(main: Writer<Option<Tag>>) -> Self {
+    pub fn new(mut main: Writer<Option<Tag>>) -> Self {
+        main.trail = main.is_shared.then(Trail::default);
         Self { main, bypasses: Vec::new() }
     }
 
@@ -61,12 +62,11 @@ impl<Tag> WriterSet<Tag> {
         self.push_dated(timed, (None, deadline), retry, tag)
     }
 
-    /// The same. If the present time is given as its `date`, its attempts say how long it has
-    /// waited, which a cluster understands from format 13 on.
+    /// The same. If it has a `source`, its attempts say how long it has waited.
     pub fn push_dated(
         &mut self,
         (write, timing): (Write, Option<Timing>),
-        (date, deadline): (Option<Time>, Time),
+        (source, deadline): (Option<Source>, Time),
         retry: Retry,
         tag: Tag,
     ) -> usize {
@@ -76,7 +76,7 @@ impl<Tag> WriterSet<Tag> {
         }
         let may_pass = retry == Retry::Briefly && self.may_pass(&write);
         let number = may_pass.then(|| self.take_bypass(&write.key)).flatten().unwrap_or(0);
-        self.writer(number).push_timed((write, timing), (date, deadline), retry, Some(tag));
+        self.writer(number).push_timed((write, timing), (source, deadline), retry, Some(tag));
         number
     }
 

@@ -22,8 +22,8 @@ pub enum Retry {
     /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
     /// full shard refuses it and a later write would erase it, it ends unrun with that one, or as
     /// `Busy` if that is a delayed flush. A flush that is overdue is given up if it could erase
-    /// what another client has stored since it was due. A dated write ends unrun if another
-    /// client's later change has overtaken it.
+    /// what another client has stored since it was due. A dated write ends unrun if it is
+    /// late and could undo another client's change.
     Patiently,
 }
 
@@ -37,8 +37,8 @@ pub struct Timing<Moment = Time> {
     /// It may have been sent this much sooner. That never brings a flush forward, but counts
     /// towards how late it is.
     pub doubt: Duration,
-    /// It had surely come this much sooner, and has lain unread. If it is patient, it then gives
-    /// way to its own writer's later changes too. None of those that it must follow may be later.
+    /// It has lain unread, and counts as sent this much sooner. If it is patient, it then gives way
+    /// to its own writer's later changes too. None of those that it must follow may be later.
     pub unread: Duration,
 }
 
@@ -54,6 +54,18 @@ impl<Moment> Timing<Moment> {
     }
 }
 
+/// How a write has reached its writer, in a cluster of format 13 or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Source {
+    /// The present time.
+    pub at: Time,
+    /// Which of a proxy's clients has sent it, or zero. If such a write is patient and late, it ends
+    /// as [`Ending::Overtaken`] rather than undo another's change.
+    pub connection: u32,
+    /// The cluster is of format 14 or later, and so judges such a write by a log position.
+    pub has_base: bool,
+}
+
 /// How a write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -65,7 +77,8 @@ pub enum Ending {
     Timeout,
     /// It was patient and has not run, and a later write that would have erased it is saved.
     Superseded,
-    /// It is an overdue flush that never runs, since another client has stored after it was due.
+    /// It is an overdue flush, or a proxy's late write, and never runs, since it could undo what
+    /// another client has done meanwhile.
     Overtaken,
 }
 

@@ -14,6 +14,8 @@ pub(crate) struct Sent {
     pub(crate) write: Write,
     pub(crate) retry: Retry,
     pub(crate) is_dated: bool,
+    /// It is of a connection, and its gateway's map had format 14.
+    pub(crate) has_base: bool,
     pub(crate) at: Time,
     /// When its writer had it, which is later if it lay unread.
     pub(crate) taken_at: Time,
@@ -50,6 +52,8 @@ pub(crate) struct Gateway {
     pub(crate) is_remote: bool,
     /// From then on its map has a format in which attempts say how long their writes have waited.
     dates_from: Time,
+    /// Set if it names its connections. From then on its map has format 14.
+    bases_from: Option<Time>,
     /// As of its last step.
     era: u64,
 }
@@ -78,6 +82,7 @@ impl Gateway {
             seen: None,
             is_remote: false,
             dates_from: Time::MAX,
+            bases_from: None,
             era: 0,
         }
     }
@@ -86,30 +91,49 @@ impl Gateway {
         Self { dates_from, ..self }
     }
 
+    pub(crate) fn proxying(self, bases_from: Time) -> Self {
+        Self { bases_from: Some(bases_from), ..self }
+    }
+
     /// If it `is_dated`, its times count from now.
     pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
-        self.push_timed((write, is_dated.then_some(Timing::of_dates(now))), retry, now);
+        self.push_timed((write, is_dated.then_some(Timing::of_dates(now))), 1, retry, now);
     }
 
     /// Takes a write that nobody awaits, and that has lain in its socket for so long.
     pub(crate) fn push_unread(&mut self, write: Write, unread: Duration, now: Time) {
-        let timing = Timing { doubt: unread, unread, ..Timing::of_durations(now) };
-        self.push_timed((write, Some(timing)), Retry::Patiently, now);
+        self.push_from(2 + self.sent.len() as u32, write, unread, now);
     }
 
-    fn push_timed(&mut self, timed: (Write, Option<Timing>), retry: Retry, now: Time) {
+    /// The same, from a given connection. All other writes come from the first.
+    pub(crate) fn push_from(&mut self, connection: u32, write: Write, unread: Duration, now: Time) {
+        let timing = Timing { doubt: unread, unread, ..Timing::of_durations(now) };
+        self.push_timed((write, Some(timing)), connection, Retry::Patiently, now);
+    }
+
+    fn push_timed(
+        &mut self,
+        timed: (Write, Option<Timing>),
+        connection: u32,
+        retry: Retry,
+        now: Time,
+    ) {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
         let (write, is_dated) = (timed.0.clone(), timed.1.is_some_and(|it| it.is_date));
         let at = now - timed.1.map_or(Duration::ZERO, |it| it.unread);
         let date = Some(now).filter(|_| self.dates_from <= now);
         let leads_ms = [date.and(lead_ms(self.writers.writer(0), at)), None];
-        let number = self.writers.push_dated(timed, (date, deadline), retry, self.sent.len());
+        let connection = self.bases_from.map_or(0, |_| connection);
+        let has_base = date.is_some() && self.bases_from.is_some_and(|it| it <= now);
+        let source = date.map(|at| Source { at, connection, has_base });
+        let number = self.writers.push_dated(timed, (source, deadline), retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         let ((end, tickets), eras) = (Default::default(), [self.era; 2]);
         self.sent.push(Sent {
             write,
             retry,
             is_dated,
+            has_base,
             at,
             taken_at: now,
             leads_ms,
@@ -122,6 +146,12 @@ impl Gateway {
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
         self.era = era(world);
         let heard = if world.now < self.deaf_until { &[] } else { answers };
+        let is_cut_off = world.now < self.mute_until.max(self.deaf_until);
+        if self.bases_from.is_some() && world.now.subsec_millis() == 0 && !is_cut_off {
+            // A gateway reads from each shard once a second.
+            let view = world.servers.iter().find_map(|server| server.readable_view(world.now));
+            view.iter().for_each(|view| self.writers.writer(0).hear_of(view.position()));
+        }
         (0..=self.last_writer).for_each(|number| self.drive(number, world, heard));
     }
 

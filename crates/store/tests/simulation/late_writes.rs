@@ -1,6 +1,9 @@
 //! Gateways whose writes wait out faults, while other gateways change the same keys.
 //!
 //! No write may be dropped unless another has overtaken it, and none that is overtaken may land.
+//! That is the rule of dates, for clients other than gateways of format 14, which [`rivals`] has.
+
+pub(crate) mod rivals;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -462,7 +465,8 @@ fn an_awaited_write_is_never_sent_again_for_a_stamp() {
     let mut writers = WriterSet::new(Writer::new(1 << 40, 3).shared(true));
     let mut world = idle_world();
     let (now, write) = (world.now, (Write::set("k", "v"), None));
-    writers.push_dated(write, (Some(now), now + TIMEOUT), Retry::Briefly, ());
+    let source = Source { at: now, connection: 0, has_base: false };
+    writers.push_dated(write, (Some(source), now + TIMEOUT), Retry::Briefly, ());
     writers.writer(0).learn(Hints { time_ms: 1 << 40, heard_at: Some(now), ..Hints::default() });
     let Step::Send(Attempt { request, delays, .. }) = writers.writer(0).poll(now) else { panic!() };
     assert!(delays.writes.is_some());
@@ -471,35 +475,4 @@ fn an_awaited_write_is_never_sent_again_for_a_stamp() {
     world.answers = Some(Vec::new());
     world.run_ms(30);
     assert!(world.answers.unwrap().iter().any(|it| matches!(it, (7, Answer::Done(..)))));
-}
-
-#[test]
-#[ignore = "known bug: a-retried-write-undoes-a-later-change"]
-fn a_retried_write_undoes_no_delete_however_many_changes_follow_that() {
-    let mut scene = Scene::new();
-    scene.hold(0, set("stale"));
-    scene.save(1, Write::delete("k"));
-    for _ in 0..200 {
-        for _ in 0..100 {
-            scene.gateways[1].push(
-                Write::set("other", ""),
-                Retry::Patiently,
-                false,
-                scene.world.now,
-            );
-        }
-        scene.run_ms(20);
-    }
-    assert_eq!(scene.release(0), None);
-}
-
-#[test]
-#[ignore = "known bug: a-held-up-write-overtakes-a-later-one"]
-fn a_write_that_is_held_up_before_any_gateway_has_it_overtakes_no_later_one() {
-    let mut scene = Scene::new();
-    let earlier = Write::set("k", "earlier");
-    scene.run_ms(200);
-    scene.hold(0, set("later"));
-    scene.save(1, earlier);
-    assert_eq!(scene.release(0).as_deref(), Some("later"));
 }

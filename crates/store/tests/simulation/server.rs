@@ -20,6 +20,7 @@ const LIMITS: Limits = Limits {
     log_on_disk_bytes: 30_000,
     clients: 64,
     changes: 1 << 14,
+    rivals: 1 << 14,
     waiting: 64,
     waiting_bytes: 1 << 20,
     is_volatile: false,
@@ -175,7 +176,7 @@ impl Server {
     pub(crate) fn settings(&self, initial: Table) -> Settings {
         let Self { rank, replicas, member, .. } = *self;
         let (is_volatile, changes) = (self.quota_bytes.is_some(), self.changes_max);
-        let limits = Limits { is_volatile, changes, ..LIMITS };
+        let limits = Limits { is_volatile, changes, rivals: changes, ..LIMITS };
         Settings { rank, replicas, member, roster: self.map.0, initial, limits }
     }
 

@@ -18,7 +18,7 @@ fn ask(
 ) -> Option<Refusal> {
     let now = world.clock(rank);
     let replica = world.replica(rank);
-    let attempt = (request, Delays { flush, writes: None });
+    let attempt = (request, Delays { flush, ..Delays::default() });
     replica.handle_attempt(TICKET, attempt, now + Duration::from_secs(5), now);
     std::iter::from_fn(|| replica.poll_output()).find_map(|output| match output {
         Output::Answer(TICKET, Answer::Refused(refusal)) => Some(refusal),
@@ -136,7 +136,7 @@ fn a_server_that_cannot_judge_an_overdue_flush_still_reads_its_request() {
     let overdue = Some(Duration::from_secs(2));
     let (stamp_ms, round_trip) = (Some(7), Duration::from_millis(3));
     let wait = FlushWait { overdue, is_repeated: true, stamp_ms, stale_stamps: 1, round_trip };
-    for wait in [None, Some(wait)].map(|flush| Delays { flush, writes: None }) {
+    for wait in [None, Some(wait)].map(|flush| Delays { flush, ..Delays::default() }) {
         let bytes = flush.encode_attempt(&wait);
         assert_eq!(decode(&bytes), Ok(flush.clone()));
         assert_eq!(WriteRequest::decode_attempt(&bytes), Ok((flush.clone(), wait)));

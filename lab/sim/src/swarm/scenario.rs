@@ -24,6 +24,7 @@ const TROUBLE_SURGE: f64 = 4.0;
 const TIGHT_LIMITS: Limits = Limits {
     log_tail_bytes: 2_000,
     changes: 1 << 10,
+    rivals: 1 << 10,
     log_for_absent_bytes: 10_000,
     log_on_disk_bytes: 30_000,
     clients: 64,

@@ -30,9 +30,10 @@ use crate::{Reply, Write};
 /// later write that would have erased it is saved. Nothing is lost.
 pub const SUPERSEDED: &str = "a later write, delete or flush has made this write needless";
 
-/// The same for an overdue flush that never runs, since it could erase later writes.
+/// The same for an overdue flush, or a [proxy's](super::Session::for_connection) late write, that
+/// never runs since it could undo later writes.
 pub const OVERTAKEN: &str =
-    "this flush has waited so long that it would erase later writes; send it again if it is needed";
+    "this write has waited so long that it could undo later writes; send it again if it is needed";
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
@@ -51,8 +52,8 @@ impl Caller {
     }
 }
 
-/// With the moment from which its times count, if its caller has named one.
-type Timed = (Write, Option<Timing<Time>>);
+/// With the moment from which its times count, if its caller has named one, and its connection.
+type Timed = (Write, Option<Timing<Time>>, u32);
 
 /// Where a session finds its writers.
 #[derive(Clone)]
@@ -170,7 +171,7 @@ impl ShardWriter {
         self.handle(0, Input::Write(write, deadline, retry, caller));
     }
 
-    /// Has it look at the time. It will release any claim that is overdue and has no reply yet.
+    /// Has it look at the time, and at its session's position. It will release any claim that is overdue and has no reply yet.
     pub(super) fn stir(self: &Arc<Self>) {
         self.handle(0, Input::Stir);
     }
@@ -226,6 +227,9 @@ impl ShardWriter {
     fn decide(self: &Arc<Self>, number: usize, input: Input) -> Decision {
         let crowd = &self.routes.cache.gates.crowd;
         let mut writers = self.writers.lock();
+        if self.owner.is_none() {
+            writers.writer(0).hear_of(self.routes.seen(self.shard).latest().position);
+        }
         let (now, mut passed, mut queue) = (crate::now(), None, None);
         let doubt_ms = writers.writer(0).doubt_ms();
         let number = self.take_input(&mut writers, (number, input), &mut passed);
@@ -339,7 +343,7 @@ impl ShardWriter {
     fn push(
         &self,
         writers: &mut WriterSet<Caller>,
-        (write, timing): Timed,
+        (write, timing, connection): Timed,
         (deadline, retry): (Time, Retry),
         caller: Caller,
     ) -> usize {
@@ -366,7 +370,7 @@ impl ShardWriter {
         });
         writers.push_dated(
             (write, timing),
-            (self.routes.cache.write_date(), deadline),
+            (self.routes.cache.source(connection), deadline),
             retry,
             caller,
         )
@@ -414,7 +418,7 @@ fn refusal_of(answer: &Answer) -> oncue::Refusal {
         }
         Answer::Refused(Refusal::Late) => oncue::Refusal::Deadline,
         Answer::Refused(Refusal::NoMemory) => oncue::Refusal::Full,
-        Answer::Refused(_) => oncue::Refusal::Declined,
+        Answer::Refused(_) | Answer::Sighted(..) => oncue::Refusal::Declined,
         Answer::Unknown => oncue::Refusal::Unreachable,
         // It waited behind the writes that ran.
         Answer::Done(..) => oncue::Refusal::Deadline,

@@ -6,7 +6,7 @@ use oncue_store::{Change, Ending, RETRY_TIME, Retry, Seen, Time};
 use rand::prelude::*;
 
 use super::hot::HotSession;
-use super::plan::{Cache, Plan};
+use super::plan::{Cache, Plan, UPGRADE_SPREAD};
 use super::strikes::Strike;
 use crate::expiry::Watch;
 use crate::gateway::Gateway;
@@ -32,10 +32,15 @@ impl Callers {
             gateway.is_remote = true;
             gateway.dating_from(plan.dates_from.unwrap_or(Time::MAX))
         };
+        let rival = |number| match plan.bases_from.filter(|_| number == 4 || !plan.has_old_gateway)
+        {
+            Some(from) => gateway(number).proxying(from),
+            None => gateway(number),
+        };
         Self {
             // Number 0 would have the tickets of the trial's clients.
             gateways: (2..2 + plan.gateways).map(gateway).collect(),
-            rivals: (4..6).filter(|_| plan.dates_from.is_some()).map(gateway).collect(),
+            rivals: (4..6).filter(|_| plan.dates_from.is_some()).map(rival).collect(),
             hot: HotSession::new(gateway(1), plan.cache != Cache::Durable),
             erased: BTreeSet::new(),
             watch: Watch::default(),
@@ -50,6 +55,12 @@ impl Callers {
             trial.step(&answers);
         }
         let world = &mut trial.world;
+        if let Some(from) = plan.bases_from {
+            let (now, step) = (world.now + UPGRADE_SPREAD, UPGRADE_SPREAD * 2 / 3);
+            late_writes::rivals::upgrade(world, |index| {
+                from + step * (index as u32 % 3 + 1) <= now
+            });
+        }
         if world.now.as_millis().is_multiple_of(10) {
             self.write(world, plan);
             self.watch.check(world);
@@ -62,7 +73,15 @@ impl Callers {
         if world.now.as_millis().is_multiple_of(100) {
             late_flushes::check(world, &self.gateways, &mut self.erased);
             late_writes::check_agreement(world, &self.rivals);
-            late_writes::check_values(world, &self.rivals);
+            self.check_rivals(world, plan);
+        }
+    }
+
+    fn check_rivals(&self, world: &World, plan: &Plan) {
+        late_writes::check_values(world, &self.rivals);
+        if let Some(from) = plan.bases_from {
+            let is_flushed = plan.cache == Cache::Flushed;
+            late_writes::rivals::check(world, &self.rivals, from + UPGRADE_SPREAD, is_flushed);
         }
     }
 
@@ -124,7 +143,7 @@ impl Callers {
             self.blur_a_flush(trial, plan);
         }
         late_flushes::check(&trial.world, &self.gateways, &mut self.erased);
-        late_writes::check_values(&trial.world, &self.rivals);
+        self.check_rivals(&trial.world, plan);
         if !matches!(plan.cache, Cache::Volatile { .. }) {
             versions::check(&trial.world, &self.gateways);
         }
@@ -147,7 +166,11 @@ impl Callers {
             depends && ending == Ending::Busy && plan.cache == Cache::Flushed
         };
         late_flushes::check_endings(&self.rivals, |change, ending| {
-            is_excused(change, ending) || may_doubt(change, ending)
+            // At a full shard, a delete that lay unread fails another connection's refused write.
+            let may_fail = ending == Ending::Overtaken || ending == Ending::Busy && may_be_full;
+            is_excused(change, ending)
+                || may_doubt(change, ending)
+                || may_fail && plan.bases_from.is_some()
         });
         let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]

@@ -9,6 +9,8 @@ use crate::late_flushes::TIMEOUT;
 use crate::moves::Event;
 use crate::volatile::QUOTA_BYTES;
 
+pub(super) const UPGRADE_SPREAD: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Cache {
     Durable,
@@ -41,6 +43,10 @@ pub(super) struct Plan {
     pub(super) gateway_timeout: Duration,
     /// When gateways begin to date their writes, as after an upgrade. Two more then share keys.
     pub(super) dates_from: Option<Duration>,
+    /// When those two hear of format 14. Each server does within [`UPGRADE_SPREAD`] of that.
+    pub(super) bases_from: Option<Duration>,
+    /// The second of them is of a release that knows only dates.
+    pub(super) has_old_gateway: bool,
     pub(super) read_copies: usize,
     /// The chance that the holder of one is struck in a millisecond.
     pub(super) copy_strike_odds: f64,
@@ -106,6 +112,11 @@ impl Plan {
                 }
                 false => Default::default(),
             },
+            bases_from: [None, Some(0), Some(0), Some(5)]
+                .choose(random)
+                .unwrap()
+                .map(Duration::from_secs),
+            has_old_gateway: random.random_bool(0.3),
         };
         // Drawn last, so that `plain` can take them out again.
         if plan.flush_time.is_some() && replicas > 1 {
@@ -114,9 +125,9 @@ impl Plan {
         plan
     }
 
-    /// Without read copies, steady disks and distances, which change a run's course.
+    /// Without read copies, steady disks, distances and format 14, which change a run's course.
     pub(super) fn plain(mut self) -> Self {
-        (self.flush_time, self.read_copies, self.distances) = Default::default();
+        (self.flush_time, self.read_copies, self.distances, self.bases_from) = Default::default();
         self.strikes.retain(|it| it.0 != Strike::UndoFlushes);
         self
     }

@@ -1,0 +1,156 @@
+//! From when a write counts that has lain in its socket.
+//!
+//! Nothing shows when a client sent what lies in a kernel. So what a connection has left unread for
+//! long counts from the start of that *stall*, which is too early if anything. All else counts from
+//! when it is read: healthy loads lie in their sockets too, and would be each other's rivals.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use oncue::Time;
+use oncue_cache::PROMPT_TIME;
+
+use crate::arrival::RESUME_TIME;
+use crate::background::STALL_TIME;
+
+/// A socket that holds this much may have closed its window.
+const WINDOW_BYTES_MIN: usize = 16 << 10;
+/// The most that Linux then keeps at the client, by default.
+const CLIENT_BYTES_MAX: u64 = 4 << 20;
+/// Beyond so many, the last one grows.
+const STALLS_MAX: usize = 64;
+
+/// One connection's.
+pub(crate) struct Stalls {
+    /// Unless its socket was left empty, and so would have woken it.
+    unread_since: Option<Time>,
+    /// It has stopped for want of room since the last stall, which only a fault brings about.
+    was_backed_up: bool,
+    read_bytes: u64,
+    /// Those whose input is not all read, oldest first.
+    stalls: VecDeque<Stall>,
+}
+
+struct Stall {
+    began_at: Time,
+    /// No input beyond this had been sent when it ended.
+    end_bytes: u64,
+    /// Until then an empty socket does not show that the client's kernel is empty too.
+    resumes_by: Time,
+}
+
+impl Stalls {
+    pub(crate) fn new(opened_at: Time) -> Self {
+        let (was_backed_up, read_bytes, stalls) = Default::default();
+        Self { unread_since: Some(opened_at), was_backed_up, read_bytes, stalls }
+    }
+
+    /// The moment from which the last read counts, if that is not when it was made.
+    pub(crate) fn since(&self) -> Option<Time> {
+        self.stalls.front().map(|stall| stall.began_at)
+    }
+
+    /// The connection is awake. If its socket was left empty, it stayed so until `earliest`.
+    pub(crate) fn look(&mut self, earliest: Time) {
+        if self.unread_since.is_none() {
+            self.note_drained(earliest);
+            self.unread_since = Some(earliest);
+        }
+    }
+
+    pub(crate) fn note_backed_up(&mut self) {
+        self.was_backed_up = true;
+    }
+
+    /// `unread` says how much is left in the socket, and how much more TLS may hold.
+    pub(crate) fn note_read(
+        &mut self,
+        bytes: usize,
+        now: Time,
+        unread: impl FnOnce() -> [usize; 2],
+    ) {
+        while self.stalls.pop_front_if(|stall| stall.end_bytes <= self.read_bytes).is_some() {}
+        self.read_bytes += bytes as u64;
+        let began_at = self.unread_since.unwrap_or(now);
+        if now - began_at >= if self.was_backed_up { PROMPT_TIME } else { STALL_TIME } {
+            let [unread, held] = unread();
+            let (more_bytes, wait) = match bytes + unread >= WINDOW_BYTES_MIN {
+                true => (CLIENT_BYTES_MAX, RESUME_TIME),
+                false => (0, Duration::ZERO),
+            };
+            let end_bytes = self.read_bytes + (unread + held) as u64 + more_bytes;
+            self.add(Stall { began_at, end_bytes, resumes_by: now + wait });
+            self.was_backed_up = false;
+        }
+        // Short waits for room add up, however often a little is read in between.
+        self.unread_since = Some(if self.was_backed_up { began_at } else { now });
+    }
+
+    fn add(&mut self, stall: Stall) {
+        let is_full = self.stalls.len() == STALLS_MAX;
+        match self.stalls.back_mut() {
+            Some(last) if is_full || stall.end_bytes <= last.end_bytes => {
+                last.end_bytes = last.end_bytes.max(stall.end_bytes);
+                last.resumes_by = last.resumes_by.max(stall.resumes_by);
+            }
+            _ => self.stalls.push_back(stall),
+        }
+    }
+
+    pub(crate) fn note_drained(&mut self, now: Time) {
+        (self.unread_since, self.was_backed_up) = (None, false);
+        self.stalls.retain(|stall| now < stall.resumes_by);
+        if self.stalls.is_empty() {
+            self.stalls = VecDeque::new();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::from_nanos(ms * 1_000_000)
+    }
+
+    #[test]
+    fn a_socket_that_is_read_steadily_has_no_stall_however_full_it_is() {
+        let mut stalls = Stalls::new(at(0));
+        for ms in (0..5_000).step_by(100) {
+            stalls.note_read(100, at(ms), || [1 << 20, 0]);
+            assert_eq!(stalls.since(), None);
+        }
+    }
+
+    #[test]
+    fn a_stall_covers_the_clients_kernel_only_if_the_socket_was_full() {
+        for (unread, expected) in [(100, None), (1 << 20, Some(at(1_000)))] {
+            let mut stalls = Stalls::new(at(1_000));
+            stalls.note_read(100, at(3_000), || [unread, 0]);
+            assert_eq!(stalls.since(), Some(at(1_000)));
+            stalls.note_read(unread, at(3_001), || [0, 0]);
+            stalls.note_drained(at(3_001));
+            stalls.look(at(3_100));
+            stalls.note_read(100, at(3_100), || [0, 0]);
+            assert_eq!(stalls.since(), expected);
+            stalls.note_drained(at(3_100));
+            stalls.look(at(3_600));
+            assert_eq!(stalls.since(), None);
+        }
+    }
+
+    #[test]
+    fn input_that_keeps_waiting_for_room_counts_from_before_it_came() {
+        let mut stalls = Stalls::new(at(0));
+        // Each byte lies in the socket for a second, and one is read every 10 ms.
+        for ms in (0..10_000).step_by(10) {
+            stalls.note_backed_up();
+            stalls.note_read(1, at(ms), || [100, 0]);
+            if ms > 1_100 {
+                let age = at(ms) - stalls.since().unwrap();
+                assert!((1_000..1_100).contains(&age.as_millis()), "{age:?}");
+            }
+        }
+    }
+}

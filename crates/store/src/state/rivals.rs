@@ -1,0 +1,309 @@
+//! A shard's memory of who has changed which key, by which it judges [late writes](crate::origins).
+//!
+//! A *rival* is a change to a late write's key, after its base, that the write need not follow. A
+//! write that may have one does not run. What has been forgotten may have been to any key.
+//!
+//! The memory is only appended to, and is read only for a request that has a late write. Replies
+//! depend on it, so it is the same on every replica, and snapshots hold it. It is empty until an
+//! [`Action::Remember`](super::Action).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::changes::may_create;
+use super::{OVERTAKEN_REPLY, State};
+use crate::origins::{Guard, Origin};
+use crate::request::CLIENT_NAMES_MAX;
+use crate::{Change, Conditional, Edit, Reply, Write, WriteRequest};
+
+/// A write may lie in its socket for a minute, and is then tried for another.
+const LIFE_MS: u64 = 180_000;
+/// Changes are kept, shared with snapshots and forgotten in blocks of at most so many.
+const BLOCK_CHANGES_MAX: u32 = 256;
+const BLOCKS_MIN: u32 = 8;
+
+pub(crate) const CHANGE_BYTES: u64 = size_of::<Noted>() as u64;
+
+#[derive(Clone, Default)]
+pub(crate) struct Rivals {
+    /// Unless nothing is remembered yet.
+    pub(super) head: Option<Head>,
+    /// Oldest first.
+    blocks: VecDeque<Arc<Block>>,
+    count: usize,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Head {
+    count_max: u32,
+    forgotten: Latest,
+    /// Of the last flush, which counts as its change once it is due.
+    flusher: Author,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Block {
+    /// The log time of its last change.
+    time_ms: u64,
+    changes: Vec<Noted>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Noted {
+    key_hash: u64,
+    index: u64,
+    /// These two are its [`Author`], which as one field would take more room.
+    client: u64,
+    connection: u32,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Kind {
+    /// It counts or adds bytes, and so neither undoes another of its kind nor is undone by one.
+    Amendment,
+    Other,
+    /// It is to every key.
+    Flush,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Author {
+    /// The end of its name.
+    client: u64,
+    connection: u32,
+}
+
+/// Enough of some changes to tell, for any write, the last that is its rival.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Latest {
+    index: u64,
+    author: Author,
+    /// The last that is not of that author's connection, and the last that is not of its client.
+    other_connection: u64,
+    other_client: u64,
+}
+
+/// Judges the writes of one request, in order.
+pub(super) struct Judge {
+    client: u64,
+    /// A volatile shard may lose any key, so a late write there runs and its key is then evicted.
+    evicts: bool,
+    /// By the hash of each late write's key: all its changes, and those that are no amendments.
+    keys: FxHashMap<u64, [Latest; 2]>,
+    /// Flushes, and all that was forgotten when the request began.
+    any_key: [Latest; 2],
+}
+
+impl Rivals {
+    pub(crate) fn is_started(&self) -> bool {
+        self.head.is_some()
+    }
+
+    /// Whether it remembers so many changes.
+    pub(crate) fn has_limit(&self, count_max: u32) -> bool {
+        self.head.is_some_and(|head| head.count_max == count_max)
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.count as u64 * CHANGE_BYTES
+    }
+
+    /// Takes the entry of this `index`, which sets its limit.
+    pub(super) fn remember(&mut self, count_max: u32, index: u64) {
+        let forgotten = Latest::unknown_until(index - 1);
+        let first = Head { count_max, forgotten, flusher: Author::default() };
+        self.head.get_or_insert(first).count_max = count_max;
+    }
+
+    pub(super) fn into_blocks(self) -> impl Iterator<Item = Block> {
+        self.blocks.into_iter().map(Arc::unwrap_or_clone)
+    }
+
+    pub(super) fn restore(&mut self, block: Block) {
+        self.count += block.changes.len();
+        self.blocks.push_back(Arc::new(block));
+    }
+
+    /// A flush has taken effect in the entry of this index and time.
+    pub(super) fn note_flush(&mut self, (index, time_ms): (u64, u64)) {
+        let Author { client, connection } = self.head.map(|it| it.flusher).unwrap_or_default();
+        self.push(Noted { key_hash: 0, index, client, connection, kind: Kind::Flush }, time_ms);
+    }
+
+    fn push(&mut self, noted: Noted, time_ms: u64) {
+        let Some(Head { count_max, forgotten, .. }) = &mut self.head else { return };
+        let length_max = (*count_max / BLOCKS_MIN).clamp(1, BLOCK_CHANGES_MAX) as usize;
+        if self.blocks.back().is_none_or(|block| block.changes.len() >= length_max) {
+            self.blocks.push_back(Arc::default());
+        }
+        let block = Arc::make_mut(self.blocks.back_mut().expect("one has just been added"));
+        block.time_ms = time_ms;
+        block.changes.push(noted);
+        self.count += 1;
+        while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
+            self.count > *count_max as usize || oldest.time_ms.saturating_add(LIFE_MS) < time_ms
+        }) {
+            self.count -= oldest.changes.len();
+            oldest.changes.iter().for_each(|noted| forgotten.add(noted));
+        }
+    }
+
+    /// Reads back as far as the oldest base. A request that has no origins is only noted.
+    pub(super) fn judge(&self, request: &WriteRequest, evicts: bool, origins: &[Origin]) -> Judge {
+        let forgotten = self.head.map_or(Latest::unknown_until(u64::MAX), |it| it.forgotten);
+        let (client, keys) = (request.client as u64, FxHashMap::default());
+        let any_key = [Latest::default(), forgotten];
+        let mut judge = Judge { client, evicts, keys, any_key };
+        let mut base = u64::MAX;
+        for (write, origin) in request.writes.iter().zip(origins) {
+            if let Some(guard) = origin.guard {
+                judge.keys.entry(xxh3_64(&write.key)).or_default();
+                base = base.min(guard.base);
+            }
+        }
+        if !judge.keys.is_empty() {
+            let is_past =
+                |block: &Arc<Block>| block.changes.last().is_none_or(|it| it.index <= base);
+            let later = self.blocks.range(self.blocks.partition_point(is_past)..);
+            later.flat_map(|block| &block.changes).for_each(|noted| judge.add(noted));
+        }
+        judge
+    }
+}
+
+impl Judge {
+    fn add(&mut self, noted: &Noted) {
+        if noted.kind == Kind::Flush {
+            self.any_key[0].add(noted);
+        } else if let Some([all, others]) = self.keys.get_mut(&noted.key_hash) {
+            all.add(noted);
+            if noted.kind != Kind::Amendment {
+                others.add(noted);
+            }
+        }
+    }
+
+    fn finds_rival(&self, write: &Write, author: Author, guard: Guard) -> bool {
+        let of_key = &self.keys[&xxh3_64(&write.key)][usize::from(amends(&write.change))];
+        let mut all = self.any_key.iter().chain([of_key]);
+        all.any(|latest| latest.rival_index(author, guard.is_held) > guard.base)
+    }
+}
+
+impl State {
+    /// Runs the next write of the `judge`'s request, unless it is late and could undo a rival.
+    pub(super) fn run_judged(&mut self, judge: &mut Judge, write: &Write, origin: Origin) -> Reply {
+        if !self.rivals.is_started() && judge.keys.is_empty() {
+            return self.run(write);
+        }
+        let Origin { connection, guard } = origin;
+        let (client, index, time_ms) = (judge.client, self.summary.index, self.summary.time_ms);
+        let author = Author { client, connection };
+        let has_rival = guard.is_some_and(|guard| judge.finds_rival(write, author, guard))
+            && may_undo(&write.change, self.table.get(&write.key, time_ms).is_some());
+        if has_rival && !judge.evicts {
+            return OVERTAKEN_REPLY;
+        }
+        if let (Change::FlushAll(delay), Some(head)) = (&write.change, &mut self.rivals.head) {
+            head.flusher = author;
+            if delay.as_millis() == 0 {
+                judge.add(&Noted { key_hash: 0, index, client, connection, kind: Kind::Flush });
+            }
+        }
+        let reply = self.run(write);
+        if has_rival {
+            self.table.remove(&write.key);
+        }
+        if has_rival || has_changed(&write.change, reply) {
+            let is_amendment = amends(&write.change) && !has_rival;
+            let kind = if is_amendment { Kind::Amendment } else { Kind::Other };
+            let noted = Noted { key_hash: xxh3_64(&write.key), index, client, connection, kind };
+            judge.add(&noted);
+            self.rivals.push(noted, time_ms);
+        }
+        reply
+    }
+}
+
+impl Author {
+    /// A proxy writes under a few names that are next to each other.
+    fn has_client_of(self, other: Self) -> bool {
+        let distance = self.client.wrapping_sub(other.client).cast_signed().unsigned_abs();
+        distance < CLIENT_NAMES_MAX as u64
+    }
+
+    fn has_connection_of(self, other: Self) -> bool {
+        self.has_client_of(other) && self.connection == other.connection
+    }
+}
+
+impl Latest {
+    fn unknown_until(index: u64) -> Self {
+        Self { index, author: Author::default(), other_connection: index, other_client: index }
+    }
+
+    fn add(&mut self, &Noted { index, client, connection, .. }: &Noted) {
+        let author = Author { client, connection };
+        *self = Self {
+            index,
+            author,
+            other_connection: self.rival_index(author, true),
+            other_client: self.rival_index(author, false),
+        };
+    }
+
+    /// A proxy keeps its writes to a key in the order in which it started them. So its own are
+    /// earlier, unless the write was held up before it started.
+    fn rival_index(&self, author: Author, is_held: bool) -> u64 {
+        match is_held {
+            true if self.author.has_connection_of(author) => self.other_connection,
+            false if self.author.has_client_of(author) => self.other_client,
+            _ => self.index,
+        }
+    }
+}
+
+fn amends(change: &Change) -> bool {
+    use Change::{Append, Decrement, Increment, Prepend};
+    let Change::Conditional(change) = change else {
+        return matches!(change, Append(_) | Prepend(_) | Increment(_) | Decrement(_));
+    };
+    matches!(change.edit, Edit::Append(_) | Edit::Prepend(_) | Edit::Count { touch: None, .. })
+}
+
+/// Whether it could change what another write has left, unless it names that very version.
+fn may_undo(change: &Change, has_value: bool) -> bool {
+    match change {
+        _ if !has_value => may_create(change),
+        Change::Add(_) | Change::Cas(..) => false,
+        Change::Conditional(change) => match **change {
+            Conditional { edit: Edit::Refill(_), .. } => true,
+            Conditional { edit: Edit::Lease(_), .. } => false,
+            Conditional { cas, .. } => cas.is_none(),
+        },
+        _ => true,
+    }
+}
+
+/// Whether it has changed its own key's value or expiry. Even a delete that found nothing was meant
+/// to leave nothing.
+fn has_changed(change: &Change, reply: Reply) -> bool {
+    let edit = if let Change::Conditional(change) = change { Some(&change.edit) } else { None };
+    match reply {
+        Reply::Stored { .. } | Reply::Deleted | Reply::Number(_) | Reply::Counted { .. } => true,
+        Reply::NotFound => {
+            *change == Change::Delete
+                || matches!(edit, Some(Edit::Delete | Edit::Invalidate { .. }))
+        }
+        Reply::Touched => edit.is_none(),
+        Reply::Visited { .. } => matches!(edit, Some(Edit::Visit { touch: Some(_), .. })),
+        Reply::NotStored | Reply::Exists | Reply::NotANumber | Reply::TooLarge | Reply::Flushed => {
+            false
+        }
+    }
+}
