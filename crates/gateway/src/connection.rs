@@ -75,6 +75,8 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     stalls: Stalls,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
+    /// It has sent a fence, and so is taken to read the end of its quiet writes.
+    has_fenced: bool,
     /// Its last request was a write that wants no reply.
     is_unfenced: bool,
     /// Its present pipeline has a request that wants a reply, so its client is taken to be reading.
@@ -115,6 +117,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             arrivals: Arrivals::new(&shared.pulse, opened_at),
             stalls: Stalls::new(opened_at),
             may_never_read: true,
+            has_fenced: false,
             is_unfenced: false,
             is_awaited: false,
             ends_with_get: false,
@@ -290,8 +293,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
+    /// An idle client that a stop hangs up on may go on to send quiet writes and close. Dalli never
+    /// does, and begins each connection with a fence.
     fn hang_up(&mut self, context: &mut Context) {
-        let may_never_read = self.may_never_read || self.may_have_closed();
+        let may_write_blindly = self.shared.is_stopping() && !self.has_fenced;
+        let may_never_read = self.may_never_read || self.may_have_closed() || may_write_blindly;
         self.socket.hang_up(context, may_never_read && !self.pipeline.is_closed_at_get());
     }
 
@@ -541,10 +547,15 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             // Its client has gone on while it lay in the socket, and others may have stored.
             let from = self.socket.last_arrival();
             let doubt = self.arrivals.doubt(from, self.socket.segments_received());
+            let stalled =
+                self.stalls.since().filter(|_| !doubt.is_zero()).map(|since| from - since);
+            let doubt = doubt.max(stalled.unwrap_or_default());
             self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
         } else if !self.parser.has_met_date() {
             // The gateway may have been paused since it last looked at the clock.
-            self.pipeline.count_times_from(Timing::of_durations(clock::now()));
+            let from = clock::now();
+            let unread = from - self.stalls.since().unwrap_or(from);
+            self.pipeline.count_times_from(Timing { unread, ..Timing::of_durations(from) });
         }
     }
 
@@ -564,6 +575,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
+        self.has_fenced |= matches!(request.command, Command::NoOp | Command::Version);
         if !self.is_unfenced {
             self.pipeline.close_if_write_has_failed();
         }

@@ -5,7 +5,6 @@
 //! when it is read: healthy loads lie in their sockets too, and would be each other's rivals.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use oncue::Time;
 use oncue_cache::PROMPT_TIME;
@@ -27,6 +26,8 @@ pub(crate) struct Stalls {
     /// It has stopped for want of room since the last stall, which only a fault brings about.
     was_backed_up: bool,
     read_bytes: u64,
+    /// How much had been read when the socket was last empty.
+    drained_bytes: u64,
     /// Those whose input is not all read, oldest first.
     stalls: VecDeque<Stall>,
 }
@@ -35,14 +36,15 @@ struct Stall {
     began_at: Time,
     /// No input beyond this had been sent when it ended.
     end_bytes: u64,
-    /// Until then an empty socket does not show that the client's kernel is empty too.
-    resumes_by: Time,
+    /// Set if the client's kernel may hold some of it. Until then an empty socket does not show that
+    /// all has come.
+    resumes_by: Option<Time>,
 }
 
 impl Stalls {
     pub(crate) fn new(opened_at: Time) -> Self {
-        let (was_backed_up, read_bytes, stalls) = Default::default();
-        Self { unread_since: Some(opened_at), was_backed_up, read_bytes, stalls }
+        let (was_backed_up, read_bytes, drained_bytes, stalls) = Default::default();
+        Self { unread_since: Some(opened_at), was_backed_up, read_bytes, drained_bytes, stalls }
     }
 
     /// The moment from which the last read counts, if that is not when it was made.
@@ -74,12 +76,9 @@ impl Stalls {
         let began_at = self.unread_since.unwrap_or(now);
         if now - began_at >= if self.was_backed_up { PROMPT_TIME } else { STALL_TIME } {
             let [unread, held] = unread();
-            let (more_bytes, wait) = match bytes + unread >= WINDOW_BYTES_MIN {
-                true => (CLIENT_BYTES_MAX, RESUME_TIME),
-                false => (0, Duration::ZERO),
-            };
-            let end_bytes = self.read_bytes + (unread + held) as u64 + more_bytes;
-            self.add(Stall { began_at, end_bytes, resumes_by: now + wait });
+            let resumes_by = (bytes + unread >= WINDOW_BYTES_MIN).then(|| now + RESUME_TIME);
+            let more_bytes = (unread + held) as u64 + resumes_by.map_or(0, |_| CLIENT_BYTES_MAX);
+            self.add(Stall { began_at, end_bytes: self.read_bytes + more_bytes, resumes_by });
             self.was_backed_up = false;
         }
         // Short waits for room add up, however often a little is read in between.
@@ -99,7 +98,16 @@ impl Stalls {
 
     pub(crate) fn note_drained(&mut self, now: Time) {
         (self.unread_since, self.was_backed_up) = (None, false);
-        self.stalls.retain(|stall| now < stall.resumes_by);
+        // A socket that was full is empty for a moment whenever its window opens again.
+        let run_bytes =
+            self.read_bytes - std::mem::replace(&mut self.drained_bytes, self.read_bytes);
+        if run_bytes >= WINDOW_BYTES_MIN as u64 {
+            self.stalls
+                .iter_mut()
+                .flat_map(|it| &mut it.resumes_by)
+                .for_each(|at| *at = now + RESUME_TIME);
+        }
+        self.stalls.retain(|stall| stall.resumes_by.is_some_and(|at| now < at));
         if self.stalls.is_empty() {
             self.stalls = VecDeque::new();
         }
@@ -129,13 +137,15 @@ mod tests {
             let mut stalls = Stalls::new(at(1_000));
             stalls.note_read(100, at(3_000), || [unread, 0]);
             assert_eq!(stalls.since(), Some(at(1_000)));
-            stalls.note_read(unread, at(3_001), || [0, 0]);
-            stalls.note_drained(at(3_001));
-            stalls.look(at(3_100));
-            stalls.note_read(100, at(3_100), || [0, 0]);
+            for ms in (3_100..=4_000).step_by(100) {
+                stalls.note_read(unread / 10, at(ms), || [0, 0]);
+            }
+            stalls.note_drained(at(4_000));
+            stalls.look(at(4_100));
+            stalls.note_read(100, at(4_100), || [0, 0]);
             assert_eq!(stalls.since(), expected);
-            stalls.note_drained(at(3_100));
-            stalls.look(at(3_600));
+            stalls.note_drained(at(4_100));
+            stalls.look(at(4_600));
             assert_eq!(stalls.since(), None);
         }
     }

@@ -8,8 +8,8 @@ mod unread;
 use std::io::Write as _;
 
 use bytes::Bytes;
-use oncue::Outcome;
-use oncue_cache::{Change, Portion, Reply, Timing, Write, shard_of};
+use oncue::{CallError, ErrorKind, Outcome};
+use oncue_cache::{Change, OVERTAKEN, Portion, Reply, Timing, Write, shard_of};
 use oncue_sync::plain::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex};
 use tokio::task::JoinHandle;
@@ -33,6 +33,9 @@ const TAKEN_KEY: &str = "taken";
 /// The same, but only after the timeout.
 const SLOW_KEY: &str = "slow";
 
+/// A write to it is late, and has met a rival.
+const OVERTAKEN_KEY: &str = "overtaken";
+
 type Started = (Write, Option<Timing<Time>>);
 
 /// Has two shards, of which the first is away.
@@ -51,12 +54,17 @@ impl Store for Recorder {
         let fails = write.key[..] == *FAILING_KEY.as_bytes();
         let is_slow = write.key[..] == *SLOW_KEY.as_bytes();
         let is_taken = write.key[..] == *TAKEN_KEY.as_bytes();
+        let is_overtaken = write.key[..] == *OVERTAKEN_KEY.as_bytes();
         // Only the gateway's own probes of silent shards have a space.
         if !write.key.contains(&b' ') {
             self.started.lock().push((write, self.timing));
         }
         match shard {
             _ if fails => Box::pin(async { Outcome::Timeout }),
+            _ if is_overtaken => {
+                let error = CallError { kind: ErrorKind::Service, message: OVERTAKEN.into() };
+                Box::pin(async { Outcome::Response(Err(error)) })
+            }
             _ if is_slow => Box::pin(async {
                 sleep(2500 * MS).await;
                 Outcome::Response(Ok(Reply::NotStored))

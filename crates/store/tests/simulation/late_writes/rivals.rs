@@ -20,7 +20,8 @@ fn run(seed: u64) -> [u64; 3] {
         world.start(rank);
     }
     upgrade(&mut world, |_| true);
-    run_ms(&mut world, &mut gateways, 1_500);
+    // No write was sent before its gateway had first read.
+    run_ms(&mut world, &mut gateways, 3_000);
     for step in 0..1_200 {
         if step < 700 {
             late_flushes::strike(&mut world, &mut faults, &mut gateways);
@@ -75,12 +76,13 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], from: Time, is_flushed:
     let views = world.servers.iter().filter_map(|server| server.readable_view(world.now));
     let Some(view) = views.max_by_key(View::position) else { return 0 };
     let mut by_key = BTreeMap::<_, Vec<_>>::new();
-    for sent in gateways.iter().flat_map(|it| &it.sent).filter(|it| may_have_run(it)) {
+    for sent in gateways.iter().flat_map(|it| &it.sent) {
         by_key.entry(&sent.write.key).or_default().push(sent);
     }
     let is_guarded = |it: &Sent| it.retry == Retry::Patiently && it.has_base && it.taken_at >= from;
-    let precedes =
-        |late: &Sent, later: &Sent| is_guarded(late) && late.at + MARGIN < later.taken_at;
+    let precedes = |late: &Sent, later: &Sent| {
+        is_guarded(late) && !std::ptr::eq(late, later) && late.at + MARGIN < later.taken_at
+    };
     let (keeps_keys, mut count) = (world.servers[0].quota_bytes.is_none(), 0);
     for (key, writes) in by_key {
         let story = || story(gateways.iter(), key);
@@ -107,7 +109,9 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], from: Time, is_flushed:
                     assert!(!stays || key.len() == 1, "{:?} stays:{}", late.at, story());
                 }
             }
-            let may_erase = |it: &&Sent| it.write.change == Change::Delete && !precedes(it, later);
+            let may_erase = |it: &&Sent| {
+                it.write.change == Change::Delete && may_have_run(it) && !precedes(it, later)
+            };
             let is_lost = matches!(reply, Reply::Stored { .. }) && view.peek(key).is_none();
             assert!(
                 !(is_lost && keeps_keys && !is_flushed) || writes.iter().any(may_erase),
@@ -115,12 +119,8 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], from: Time, is_flushed:
                 later.at,
                 story()
             );
-            let has_waited = |it: &&Sent| {
-                &it.write.key == key
-                    && precedes(it, later)
-                    && it.end.is_none_or(|it| it.1 > ended_at)
-            };
-            count += u64::from(gateways.iter().flat_map(|it| &it.sent).any(|it| has_waited(&it)));
+            let has_waited = |it: &&Sent| it.end.is_none_or(|(_, at, _)| at > ended_at);
+            count += u64::from(writes.iter().any(|it| precedes(it, later) && has_waited(it)));
         }
     }
     count
