@@ -167,7 +167,7 @@ impl<Session: Store> Calls<Session> {
         let (&Action::Flush(delay), Some(timing)) = (&step.action, step.timing) else {
             return start();
         };
-        let is_put_off = step.permit.is_some() && timing.unread >= STALL_TIME;
+        let is_put_off = timing.unread >= STALL_TIME;
         self.author.while_alone(step.shard, |since| {
             if !is_put_off && since - (timing.from - timing.doubt) <= delay + PROMPT_TIME {
                 return start();

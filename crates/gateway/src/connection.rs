@@ -75,8 +75,8 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     stalls: Stalls,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
-    /// It has sent a fence, and so is taken to read the end of its quiet writes.
-    has_fenced: bool,
+    /// It has asked for the version, as Dalli does on each connection.
+    may_be_dalli: bool,
     /// Its last request was a write that wants no reply.
     is_unfenced: bool,
     /// Its present pipeline has a request that wants a reply, so its client is taken to be reading.
@@ -117,7 +117,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             arrivals: Arrivals::new(&shared.pulse, opened_at),
             stalls: Stalls::new(opened_at),
             may_never_read: true,
-            has_fenced: false,
+            may_be_dalli: false,
             is_unfenced: false,
             is_awaited: false,
             ends_with_get: false,
@@ -293,10 +293,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
-    /// An idle client that a stop hangs up on may go on to send quiet writes and close. Dalli never
-    /// does, and begins each connection with a fence.
+    /// An idle client that a stop hangs up on may go on to send quiet writes and close. Only Dalli
+    /// needs TLS's word for the end, and it ends all its quiet writes with a fence.
     fn hang_up(&mut self, context: &mut Context) {
-        let may_write_blindly = self.shared.is_stopping() && !self.has_fenced;
+        let may_write_blindly = self.shared.is_stopping() && !self.may_be_dalli;
         let may_never_read = self.may_never_read || self.may_have_closed() || may_write_blindly;
         self.socket.hang_up(context, may_never_read && !self.pipeline.is_closed_at_get());
     }
@@ -575,7 +575,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
-        self.has_fenced |= matches!(request.command, Command::NoOp | Command::Version);
+        self.may_be_dalli |= request.command == Command::Version;
         if !self.is_unfenced {
             self.pipeline.close_if_write_has_failed();
         }

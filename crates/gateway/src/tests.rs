@@ -301,17 +301,19 @@ async fn a_reset_counts_against_a_stop_though_a_reply_meets_it_first() {
 
 #[tokio::test]
 async fn a_stop_sends_no_close_notify_to_a_client_that_may_have_closed_behind_quiet_writes() {
-    for is_fenced in [false, true] {
+    for end in ["", "mn\r\n", "version\r\n"] {
         let (acceptor, connector) = tls_pair();
         let rig = Rig::new(Some(acceptor));
         let client = rig.connect().await.0;
         let mut client = connector.connect("gateway".try_into().unwrap(), client).await.unwrap();
-        let requests = quiet_set(1, 1) + if is_fenced { "mn\r\n" } else { "" };
+        let requests = quiet_set(1, 1) + end;
         client.write_all(requests.as_bytes()).await.unwrap();
         rig.await_writes(1).await;
         rig.shared.stopping_since.get_or_init(clock::now);
-        let end = client.read_to_end(&mut Vec::new()).await.map_err(|it| it.kind());
-        assert_eq!(end, if is_fenced { Ok(4) } else { Err(io::ErrorKind::UnexpectedEof) });
+        let mut replies = Vec::new();
+        let error = client.read_to_end(&mut replies).await.err().map(|it| it.kind());
+        assert_eq!(error, (end != "version\r\n").then_some(io::ErrorKind::UnexpectedEof));
+        assert_eq!(replies.is_empty(), end.is_empty());
     }
 }
 

@@ -179,10 +179,13 @@ impl Memcached {
     }
 
     pub(crate) fn first_line(&mut self, requests: &str) -> String {
+        self.try_first_line(requests).unwrap()
+    }
+
+    pub(crate) fn try_first_line(&mut self, requests: &str) -> std::io::Result<String> {
         let mut line = String::new();
-        self.send(requests);
-        self.0.read_line(&mut line).unwrap();
-        line
+        self.0.get_ref().write_all(requests.as_bytes())?;
+        self.0.read_line(&mut line).map(|_| line)
     }
 
     /// Sends `requests` and then `mn`, and returns the lines that come before its reply.

@@ -21,16 +21,15 @@ async fn a_time_to_live_counts_from_when_its_write_is_read_and_a_unix_time_stays
 #[tokio::test(start_paused = true)]
 async fn a_flushs_delay_counts_from_when_it_is_read() {
     let rig = Rig::new(None);
-    let (mut client, _, others) = rig.without_room(rig.connect_in_memory()).await;
-    send(&mut client, set(0, 0).repeat(20) + "flush_all 3 noreply\r\n").await;
+    let (mut client, _) = rig.connect_in_memory();
     sleep(6000 * MS).await;
-    let freed_at = clock::now();
-    drop(others);
-    rig.await_writes(30).await;
-    for (flush, timing) in &rig.store.started.lock()[28..] {
+    let sent_at = clock::now();
+    send(&mut client, "flush_all 3 noreply\r\n".into()).await;
+    rig.await_writes(2).await;
+    for (flush, timing) in &*rig.store.started.lock() {
         let Timing { from, doubt, .. } = timing.unwrap();
         assert_eq!((&flush.change, doubt), (&Change::FlushAll(3000 * MS), Duration::ZERO));
-        assert!((freed_at..=clock::now()).contains(&from));
+        assert!((sent_at..=clock::now()).contains(&from));
     }
 }
 
@@ -63,8 +62,9 @@ async fn quiet_tls_writes_that_begin_after_a_hang_up_pass_no_fence_and_their_los
     for is_fenced in [false, true] {
         let (rig, mut client, served) = Rig::with_tls_client().await;
         let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
-        send(&mut client, quiet_set(1, 1) + "mn\r\n").await;
-        client.read_exact(&mut [0; 4]).await.unwrap();
+        // Only a client that has asked for this is sent the word that makes its kernel drop them.
+        send(&mut client, quiet_set(1, 1) + "version\r\n").await;
+        while client.read_u8().await.unwrap() != b'\n' {}
         rig.shared.stopping_since.get_or_init(clock::now);
         client.get_ref().0.peek(&mut [0]).await.unwrap();
         let load = quiet_set(0, 1).repeat(30) + &quiet_set(1, 1000).repeat(300);
@@ -78,6 +78,15 @@ async fn quiet_tls_writes_that_begin_after_a_hang_up_pass_no_fence_and_their_los
         let started = rig.store.started.lock().len();
         assert!(started == 331 || rig.shared.cut_short.load(Relaxed) == 1, "{started}");
     }
+}
+
+#[tokio::test]
+async fn a_stop_leaves_an_idle_tls_client_nothing_to_read_that_would_cost_it_its_quiet_writes() {
+    let (rig, mut client, _served) = Rig::with_tls_client().await;
+    send(&mut client, "mg absent\r\n".into()).await;
+    client.read_exact(&mut [0; 4]).await.unwrap();
+    rig.shared.stopping_since.get_or_init(clock::now);
+    assert_eq!(client.get_ref().0.peek(&mut [0]).await.unwrap(), 0);
 }
 
 /// To the gateway, a path that is down is only a delay.

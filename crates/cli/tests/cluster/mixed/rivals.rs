@@ -1,5 +1,5 @@
 //! Two gateways that write the same keys with `noreply`, one well after the other, through a fault.
-//! The later write must stay, whichever of them lands first.
+//! The later write must stay, unless it fails because the earlier one has landed while it waited.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -17,6 +17,8 @@ const GAP: Duration = Duration::from_millis(500);
 const KEY_INTERVAL: Duration = Duration::from_millis(40);
 /// Enough to meet each of the default cache's shards.
 const FIRST_KEYS: usize = 40;
+/// Each takes two connections.
+const KEYS_MAX: usize = 300;
 
 pub(super) struct Rivals([SocketAddr; 2]);
 
@@ -27,58 +29,80 @@ impl Rivals {
 
     /// Writes for as long as `meanwhile` inflicts the fault, and then checks each key.
     pub(super) fn write_through(&self, fault: Fault, meanwhile: impl FnOnce()) {
-        // One loses waiting writes. After the other, log time may be in doubt, and both land.
-        if matches!(fault, Fault::KillGateways | Fault::PowerCut | Fault::PowerCutAndDrain) {
+        // That loses waiting writes.
+        if matches!(fault, Fault::KillGateways) {
             return meanwhile();
         }
         let mut doors = self.0.map(Memcached::connect);
         for door in &mut doors {
-            // A gateway can then tell each shard's time.
+            // A gateway has then heard from each shard.
             for key in 0..FIRST_KEYS {
-                insist(door, &format!("delete rival{key} noreply\r\nmg rival{key}\r\n"));
+                insist(door, &format!("delete first{key}\r\n"));
             }
         }
-        let count = std::thread::scope(|scope| {
+        let (round, addresses) = (rand::random::<u32>(), self.0);
+        let name = move |key: usize| format!("rival{round}-{key}");
+        let senders = std::thread::scope(|scope| {
             let (goes_on, end) = mpsc::channel::<()>();
-            let doors = &mut doors;
-            let writer = scope.spawn(move || write(doors, || end.try_recv() == Err(Disconnected)));
+            let is_over = move || end.try_recv() == Err(Disconnected);
+            let writer = scope.spawn(move || write(addresses, name, is_over));
             meanwhile();
             drop(goes_on);
             writer.join().unwrap()
         });
-        for key in 0..count {
-            // A connection's read waits for its own writes.
-            doors.iter_mut().for_each(|door| _ = insist(door, &format!("mg rival{key}\r\n")));
-            let expected = if is_deleted(key) { "NOT_FOUND\r\n" } else { "2\r\n" };
-            assert_eq!(insist(&mut doors[0], &format!("incr rival{key} 0\r\n")), expected, "{key}");
+        for (key, senders) in senders.into_iter().enumerate() {
+            let have_run = Vec::from_iter(senders.into_iter().map(|it| has_run(it, &name(key))));
+            let expected = match have_run[..] {
+                [_, true] if is_deleted(key) => "NOT_FOUND\r\n",
+                [_, true] => "2\r\n",
+                [true, false] => "1\r\n",
+                _ => panic!("both writes to key {key} have failed, so neither had a rival"),
+            };
+            let value = insist(&mut doors[0], &format!("incr {} 0\r\n", name(key)));
+            assert_eq!(value, expected, "{key}");
         }
     }
+}
+
+/// Whether the connection's write to `key` passes a fence. A read of that key waits for the write.
+fn has_run(mut sender: Memcached, key: &str) -> bool {
+    let mut ask = |request: &str| sender.try_first_line(request).unwrap_or_default();
+    wait_until("the write ends", || !ask(&format!("mg {key}\r\n")).starts_with("SERVER_ERROR"));
+    ask("mn\r\n") == "MN\r\n"
 }
 
 fn is_deleted(key: usize) -> bool {
     key.is_multiple_of(3)
 }
 
-/// Each gateway is the first for half of the keys. Returns how many there are.
-fn write(doors: &mut [Memcached; 2], is_over: impl Fn() -> bool) -> usize {
-    let (mut count, mut due) = (0, VecDeque::new());
-    while !(is_over() && due.is_empty()) {
-        if !is_over() {
-            // The reply to the read shows that the gateway has read the write.
-            let requests = format!("set rival{count} 0 0 1 noreply\r\n1\r\nmg other\r\n");
-            assert_ne!(doors[count % 2].first_line(&requests), "");
-            due.push_back((Instant::now() + GAP, count));
-            count += 1;
+/// Each gateway is the first for half of the keys. Returns each key's two connections.
+fn write(
+    gateways: [SocketAddr; 2],
+    name: impl Fn(usize) -> String,
+    is_over: impl Fn() -> bool,
+) -> Vec<Vec<Memcached>> {
+    let (mut senders, mut due) = (Vec::<Vec<_>>::new(), VecDeque::new());
+    loop {
+        let key = senders.len();
+        if !is_over() && key < KEYS_MAX {
+            // The reply to the read, or the close, shows that the gateway has read the write.
+            let mut sender = Memcached::connect(gateways[key % 2]);
+            sender.first_line(&format!("set {} 0 0 1 noreply\r\n1\r\nmg other\r\n", name(key)));
+            due.push_back((Instant::now() + GAP, key));
+            senders.push(vec![sender]);
+        } else if due.is_empty() {
+            return senders;
         }
         while let Some((_, key)) = due.pop_front_if(|(at, _)| *at <= Instant::now()) {
-            doors[1 - key % 2].send(&match is_deleted(key) {
-                true => format!("delete rival{key} noreply\r\n"),
-                false => format!("set rival{key} 0 0 1 noreply\r\n2\r\n"),
+            let sender = Memcached::connect(gateways[1 - key % 2]);
+            sender.send(&match is_deleted(key) {
+                true => format!("delete {} noreply\r\n", name(key)),
+                false => format!("set {} 0 0 1 noreply\r\n2\r\n", name(key)),
             });
+            senders[key].push(sender);
         }
         sleep(KEY_INTERVAL);
     }
-    count
 }
 
 /// Repeats a request until the store answers it, with one line.
@@ -86,7 +110,7 @@ fn insist(door: &mut Memcached, request: &str) -> String {
     let mut line = String::new();
     wait_until("the store answers", || {
         line = door.first_line(request);
-        assert_ne!(line, "", "a write has failed");
+        assert_ne!(line, "", "the gateway has hung up");
         !line.starts_with("SERVER_ERROR")
     });
     line
