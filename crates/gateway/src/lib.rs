@@ -219,8 +219,16 @@ impl Gateway {
             failed_reads,
             ..Shared::new(limits, session.sibling())
         };
-        let shared = Arc::new(shared);
+        // All connections write as one client, so that the store keeps their writes to a key in order.
+        let (shared, session) = (Arc::new(shared), session.shared_sibling());
         Self { monitor: Monitor::new(&shared), shared, session }
+    }
+
+    /// Hears from each shard, or tries to for a second. Call it before clients can connect: a late
+    /// `noreply` write fails in a shard that its gateway had not yet heard from.
+    pub async fn prepare(&self) {
+        let reading = refresh::read_all(&self.session, refresh::INTERVAL, self.shared.timeout);
+        let _ = tokio::time::timeout(refresh::INTERVAL, reading).await;
     }
 
     /// A view of it, for as long as it serves.
@@ -267,8 +275,6 @@ async fn run(
     let mut chores = JoinSet::new();
     chores.spawn(Arc::clone(&shared.pulse).keep_beating());
     chores.spawn(monitor.keep_probing(session.sibling()));
-    // All connections write as one client, so that the store keeps their writes to a key in order.
-    let session = session.shared_sibling();
     chores.spawn(refresh::keep_reading(session.clone(), refresh::INTERVAL, shared.timeout));
     let stop = async {
         stop.await;

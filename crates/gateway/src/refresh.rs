@@ -24,17 +24,24 @@ const FIRST_TRIES: u32 = 20;
 
 /// Reads from every shard, and then from some each `interval`. The gateway writes through `session`.
 pub(crate) async fn keep_reading(session: impl Store, interval: Duration, timeout: Duration) {
-    let keys = key_in_each(session.shards());
-    let mut unheard = keys.clone();
+    read_all(&session, interval, timeout).await;
+    for keys in key_in_each(session.shards()).chunks(SHARDS_AT_ONCE_MAX).cycle() {
+        tokio::time::sleep(interval).await;
+        read(&session, keys, timeout).await;
+    }
+}
+
+/// Ends once each shard has answered, or has had its tries.
+pub(crate) async fn read_all(session: &impl Store, interval: Duration, timeout: Duration) {
+    let mut unheard = key_in_each(session.shards());
     for _ in 0..FIRST_TRIES {
         for keys in std::mem::take(&mut unheard).chunks(SHARDS_AT_ONCE_MAX) {
-            unheard.extend(read(&session, keys, timeout).await);
+            unheard.extend(read(session, keys, timeout).await);
+        }
+        if unheard.is_empty() {
+            return;
         }
         tokio::time::sleep(interval / FIRST_TRIES).await;
-    }
-    for keys in keys.chunks(SHARDS_AT_ONCE_MAX).cycle() {
-        read(&session, keys, timeout).await;
-        tokio::time::sleep(interval).await;
     }
 }
 

@@ -93,6 +93,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             let operator = operator.ready_when(move || checked.check());
             operator.with_metrics(move || scraped.metrics().to_string())
         });
+        gateway.prepare().await;
         let stop = signals.begin_serving();
         // Last, since a client's time runs from when the kernel lets it in.
         let listener = node::listen(arguments.listen, "--listen").await?;

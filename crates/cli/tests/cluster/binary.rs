@@ -139,7 +139,7 @@ fn a_bad_binary_request_is_skipped_whole_and_a_dead_shard_is_never_a_quiet_miss(
     }
     client.send(0x0d, [b"", b"absent", b""], 0);
     let reply = client.last_bytes();
-    assert!(matches!((reply[7], &reply[24..]), (0x85, b"busy") | (0x86, b"timeout")), "{reply:?}");
+    assert!(matches!((reply[7], &reply[24..]), (0x84, b"busy" | b"timeout")), "{reply:?}");
 }
 
 /// python-binary-memcached reads no further after an error, and gives 0 for an `incr` that finds
@@ -155,7 +155,7 @@ fn a_client_that_stops_reading_at_a_quiet_reads_error_finds_the_end_and_no_other
     client.send(0x0d, [b"", b"k", b""], 0);
     client.stream.read_exact(&mut header).unwrap();
     client.stream.read_exact(&mut vec![0; header[11].into()]).unwrap();
-    assert!(matches!(header[7], 0x85 | 0x86));
+    assert_eq!(header[7], 0x84);
     client.send(GET, [b"", b"k", b""], 0);
     assert!(client.last_bytes().is_empty());
 }
@@ -179,14 +179,14 @@ fn quiet_writes_outlast_an_outage_and_one_that_is_dropped_closes_its_connection(
     client.stream.get_ref().write_all(&[write, read].concat()).unwrap();
     let mut reply = [0; 24 + "timeout".len()];
     client.stream.read_exact(&mut reply).unwrap();
-    assert_eq!((reply[1], reply[7]), (GET, 0x86));
+    assert_eq!((reply[1], reply[7]), (GET, 0x84));
     servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
     let mut watcher = Memcached::connect(gateway.address);
     for key in [b"d", b"a", b"b", b"c"] {
-        let mut status = 0x85;
+        let mut status = 0x84;
         wait_until("the store answers", || {
             status = client.ask(GET, [b"", key, b""], 0).unwrap().status;
-            !matches!(status, 0x85 | 0x86)
+            status != 0x84
         });
         assert_eq!(status, 0);
         wait_until("the others are saved", || watcher.stat("pending_noreply") == 0);

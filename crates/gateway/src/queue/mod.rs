@@ -37,6 +37,8 @@ pub(crate) struct Queue {
     doubted_before: usize,
     /// A quiet read that has failed, and whose error waits for the end of its batch.
     failed_read: Option<Box<Slot>>,
+    /// That of its last binary request.
+    last_opaque: u32,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -63,6 +65,8 @@ pub(crate) struct Load {
 struct Slot {
     form: Form,
     frame: Option<Box<Frame>>,
+    /// Its client is known by its count of requests in the opaque's upper half, even as that wraps.
+    is_of_libmemcached: bool,
     noreply: bool,
     deadline: Time,
     started_at: Time,
@@ -104,9 +108,15 @@ impl Queue {
         self.load.reads += load.reads;
         self.load.writes += load.writes;
         self.load.write_bytes += load.write_bytes;
+        let is_of_libmemcached = frame.as_ref().is_some_and(|frame| {
+            let last = std::mem::replace(&mut self.last_opaque, frame.opaque);
+            let opaque = if frame.opaque == 0 { last } else { frame.opaque };
+            opaque != 0 && opaque as u16 == 0
+        });
         self.slots.push_back(Slot {
             form,
             frame,
+            is_of_libmemcached,
             noreply,
             deadline,
             started_at,
@@ -393,7 +403,7 @@ impl Slot {
 
     /// Its frame, if it is a binary read whose client knows its reply only by the key.
     fn batch_frame(&self) -> Option<&Frame> {
-        self.keyed_read_frame().filter(|frame| frame.opaque == 0)
+        self.keyed_read_frame().filter(|frame| frame.opaque == 0 && !self.is_of_libmemcached)
     }
 
     fn keyed_read_frame(&self) -> Option<&Frame> {
@@ -402,9 +412,9 @@ impl Slot {
     }
 
     /// libmemcached, which pylibmc and PHP use, mostly takes a read's error for a miss, and notices
-    /// only an end with no reply. It is known by its count of requests in the opaque's upper half.
+    /// only an end with no reply.
     fn failure_that_passes_for_miss(&self) -> Option<&Failure> {
-        self.keyed_read_frame().filter(|frame| frame.opaque != 0 && frame.opaque as u16 == 0)?;
+        self.keyed_read_frame().filter(|_| self.is_of_libmemcached)?;
         match self.form {
             Form::Rejected(Rejection::NoRoomForKeys) => Some(&Failure::OutOfMemory),
             _ => self.failure.as_ref(),

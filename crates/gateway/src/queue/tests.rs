@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_lite::future::poll_once;
 use futures_lite::stream;
 use oncue::{Outcome, Time};
-use oncue_cache::{Change, Portion, Reply, Write};
+use oncue_cache::{Change, Portion, Reply, Retry, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::Notify;
 
@@ -25,7 +25,7 @@ const GET_WITH_KEY: u8 = 0x0c;
 const GET_WITH_KEY_QUIETLY: u8 = 0x0d;
 const DELETE_QUIETLY: u8 = 0x14;
 const NOT_FOUND: u8 = 0x01;
-const TIMED_OUT: u8 = 0x86;
+const READ_FAILED: u8 = 0x84;
 
 /// Reads of `bad` time out. A delete has the given outcome, once another write has run.
 #[derive(Clone)]
@@ -133,7 +133,7 @@ async fn a_failed_batch_that_ends_with_a_read_has_one_error_and_keeps_its_connec
         let quiet = ["bad", "good"].map(|key| request(GET_WITH_KEY_QUIETLY, 0, key));
         let batch = [quiet.concat().repeat(count), request(GET_WITH_KEY, 0, "good")];
         client.write_all(&batch.concat()).await.unwrap();
-        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY, TIMED_OUT)));
+        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY, READ_FAILED)));
         client.write_all(&request(GET, 0, "good")).await.unwrap();
         assert_eq!(reply(&mut client).await, Some((GET, NOT_FOUND)));
     }
@@ -146,7 +146,7 @@ async fn any_other_failed_batch_has_its_error_and_then_the_end() {
     for end in [request(NO_OP, 0, ""), request(GET, 0, "good"), marked, Vec::new()] {
         let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
         client.write_all(&[request(GET_WITH_KEY_QUIETLY, 0, "bad"), end].concat()).await.unwrap();
-        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY_QUIETLY, TIMED_OUT)));
+        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY_QUIETLY, READ_FAILED)));
         assert_eq!(reply(&mut client).await, None);
     }
 }
@@ -165,12 +165,11 @@ async fn only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error() 
         requests.iter_mut().for_each(|it| it[12..16].copy_from_slice(&opaque));
         client.write_all(&requests.concat()).await.unwrap();
         assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY, NOT_FOUND)));
-        assert_eq!(reply(&mut client).await, has_error.then_some((opcode, TIMED_OUT)));
+        assert_eq!(reply(&mut client).await, has_error.then_some((opcode, READ_FAILED)));
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: some-clients-hide-failures"]
 async fn a_failed_binary_read_of_libmemcached_is_no_miss_when_its_count_wraps() {
     let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
     let mut requests = [request(GET_WITH_KEY, 0, "good"), request(GET_WITH_KEY, 0, "bad")];
@@ -195,4 +194,45 @@ async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
     })
     .await;
     assert_eq!(poll_once(reply(&mut client)).await, Some(None));
+}
+
+/// The reply to a write that is in doubt comes only if the write is tried until its outcome is known.
+#[derive(Clone)]
+struct Stalling;
+
+impl Store for Stalling {
+    fn shards(&self) -> usize {
+        1
+    }
+
+    fn write_by(&self, _: Time, _: usize, _: Write) -> Call<Outcome<Reply>> {
+        Box::pin(async { Outcome::Timeout })
+    }
+
+    fn write_retrying(
+        &self,
+        at: Time,
+        _: usize,
+        write: Write,
+        retry: Retry,
+    ) -> Call<Outcome<Reply>> {
+        match retry {
+            Retry::Briefly => self.write_by(at, 0, write),
+            _ => Box::pin(async { Outcome::Response(Ok(Reply::Number(1))) }),
+        }
+    }
+
+    fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
+        unreachable!("nothing is read")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: spymemcached-counts-twice"]
+async fn a_count_that_runs_in_a_stall_has_no_error_after_which_its_client_would_count_again() {
+    let ((mut client, stream), mut line) = (duplex(1 << 10), [0; 3]);
+    tokio::spawn(serve_one(stream, Stalling, Limits::default()));
+    client.write_all(b"incr k 1\r\n").await.unwrap();
+    client.read_exact(&mut line).await.unwrap();
+    assert_eq!(&line, b"1\r\n");
 }

@@ -66,9 +66,14 @@ pub(crate) fn is_success(result: &Result<Answer, Failure>) -> bool {
 }
 
 pub(crate) fn put_failure(output: &mut Vec<u8>, frame: &Frame, failure: &Failure) {
+    // spymemcached takes a read's two temporary failures for a miss.
+    let unless_read = |status| match frame.operation {
+        Operation::Get { .. } => Status::Internal,
+        _ => status,
+    };
     let (status, text) = match failure {
-        Failure::Busy => (Status::Busy, "busy"),
-        Failure::Timeout => (Status::Timeout, "timeout"),
+        Failure::Busy => (unless_read(Status::Busy), "busy"),
+        Failure::Timeout => (unless_read(Status::Timeout), "timeout"),
         Failure::OutOfMemory => return put_rejection(output, frame, Rejection::NoRoomForKeys),
         Failure::CacheFull => (Status::OutOfMemory, "Out of memory"),
         Failure::Error(message) => (Status::Internal, &**message),

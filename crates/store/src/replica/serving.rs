@@ -302,7 +302,7 @@ impl Replica {
             && self.state.summary.term == self.term()
             && !self.state.rivals.has_limit(changes_max)
             && self.leads()
-            && self.propose(Action::Remember { changes_max })
+            && self.propose(Action::Remember { changes_max, was_empty: self.state.is_empty() })
         {
             self.serving.remembering_term = self.term();
         }

@@ -117,6 +117,7 @@ pub(crate) enum Action {
     /// agree, whatever their own limits. This and the next come only from format 14 on.
     Remember {
         changes_max: u32,
+        was_empty: bool,
     },
     /// As `Write`, with an origin for each write.
     Proxied {
@@ -465,7 +466,7 @@ impl State {
                 // The leaver's log ends about here, and its copy is kept until that can be checked.
                 self.summary.history.pin(entry.index.saturating_sub(ENTRIES_APART));
             }
-            Action::Remember { changes_max } => self.rivals.remember(changes_max, entry.index),
+            Action::Remember { changes_max, was_empty } => self.remember(changes_max, was_empty),
             Action::Write(request) => {
                 return Some(self.apply_request(&request, dates, (&[], false)));
             }

@@ -18,7 +18,7 @@ use super::changes::may_create;
 use super::{OVERTAKEN_REPLY, State};
 use crate::origins::{Guard, Origin};
 use crate::request::CLIENT_NAMES_MAX;
-use crate::{Change, Conditional, Edit, Reply, Write, WriteRequest};
+use crate::{Change, Conditional, Edit, Epoch, Reply, Write, WriteRequest};
 
 /// A write may lie in its socket for a minute, and is then tried for another.
 const LIFE_MS: u64 = 180_000;
@@ -113,13 +113,6 @@ impl Rivals {
         self.count as u64 * CHANGE_BYTES
     }
 
-    /// Takes the entry of this `index`, which sets its limit.
-    pub(super) fn remember(&mut self, count_max: u32, index: u64) {
-        let forgotten = Latest::unknown_until(index - 1);
-        let first = Head { count_max, forgotten, flusher: Author::default() };
-        self.head.get_or_insert(first).count_max = count_max;
-    }
-
     pub(super) fn into_blocks(self) -> impl Iterator<Item = Block> {
         self.blocks.into_iter().map(Arc::unwrap_or_clone)
     }
@@ -196,6 +189,22 @@ impl Judge {
 }
 
 impl State {
+    /// Whether it has no key and no client. Replicas may differ in this, so the leader tells it.
+    pub(crate) fn is_empty(&self) -> bool {
+        (self.table.keys(), self.results.len()) == (0, 0)
+    }
+
+    /// Sets the memory's limit, and starts it if this is the first time. A shard that has had no
+    /// write has forgotten none, and so can judge even for a proxy that has never heard from it.
+    pub(super) fn remember(&mut self, count_max: u32, was_empty: bool) {
+        let is_new = self.summary.epoch_of_versions == Epoch::FIRST.number
+            && !self.changes.is_used()
+            && was_empty;
+        let forgotten = Latest::unknown_until(if is_new { 0 } else { self.summary.index - 1 });
+        let first = Head { count_max, forgotten, flusher: Author::default() };
+        self.rivals.head.get_or_insert(first).count_max = count_max;
+    }
+
     /// Runs the next write of the `judge`'s request, unless it is late and could undo a rival.
     pub(super) fn run_judged(&mut self, judge: &mut Judge, write: &Write, origin: Origin) -> Reply {
         if !self.rivals.is_started() && judge.keys.is_empty() {

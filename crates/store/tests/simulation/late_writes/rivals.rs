@@ -169,6 +169,22 @@ fn a_late_write_fails_only_where_it_could_undo_a_rivals_change() {
 }
 
 #[test]
+fn a_gateway_that_has_never_heard_from_a_new_shard_fails_no_write_without_a_rival() {
+    for (key, expected) in [("k", None), ("other", Some("late"))] {
+        let mut scene = Scene::of_new_gateways();
+        scene.world = World::unformed(1, 3);
+        (scene.world.clients.writing, scene.world.clients.reading) = (false, false);
+        upgrade(&mut scene.world, |_| true);
+        scene.gateways = [0, 1].map(|it| proxy(it, TIMEOUT));
+        scene.gateways[0].mute_until = Time::MAX;
+        scene.run_ms(2_000);
+        scene.hold(0, set("late"));
+        scene.save(1, Write::delete(key));
+        assert_eq!(scene.release(0).as_deref(), expected);
+    }
+}
+
+#[test]
 fn a_delayed_flush_is_a_rival_once_it_is_due() {
     let mut scene = scene();
     scene.save(1, late_flushes::flush(1_500));
