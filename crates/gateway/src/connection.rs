@@ -371,7 +371,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
         if is_drained {
             self.arrivals.note_drained(now);
-            self.stalls.note_drained(now);
+            self.stalls.note_drained(now, !self.is_unfenced && self.socket.input.is_empty());
         } else {
             self.arrivals.note_pushed_back();
         }
@@ -545,18 +545,23 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn time_flush(&mut self, delay: Duration) {
         if delay.is_zero() {
             // Its client has gone on while it lay in the socket, and others may have stored.
-            let from = self.socket.last_arrival();
-            let doubt = self.arrivals.doubt(from, self.socket.segments_received());
-            let stalled =
-                self.stalls.since().filter(|_| !doubt.is_zero()).map(|since| from - since);
-            let doubt = doubt.max(stalled.unwrap_or_default());
+            let (from, doubt) = self.arrival();
             self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
         } else if !self.parser.has_met_date() {
+            let arrival = self.stalls.since().map(|_| self.arrival());
             // The gateway may have been paused since it last looked at the clock.
             let from = clock::now();
-            let unread = from - self.stalls.since().unwrap_or(from);
+            let unread = arrival.map_or(Duration::ZERO, |(latest, doubt)| from - latest + doubt);
             self.pipeline.count_times_from(Timing { unread, ..Timing::of_durations(from) });
         }
+    }
+
+    /// By when the last read had come, and how much sooner it can have been sent.
+    fn arrival(&self) -> (Time, Duration) {
+        let latest = self.socket.last_arrival();
+        let doubt = self.arrivals.doubt(latest, self.socket.segments_received());
+        let stalled = self.stalls.since().filter(|_| !doubt.is_zero()).map(|since| latest - since);
+        (latest, doubt.max(stalled.unwrap_or_default()))
     }
 
     fn take_whole(&mut self, request: Request, now: Time) {

@@ -5,6 +5,7 @@
 //! when it is read: healthy loads lie in their sockets too, and would be each other's rivals.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use oncue::Time;
 use oncue_cache::PROMPT_TIME;
@@ -14,6 +15,10 @@ use crate::background::STALL_TIME;
 
 /// A socket that holds this much may have closed its window.
 const WINDOW_BYTES_MIN: usize = 16 << 10;
+/// After so much without a break, an empty socket may only be waiting for its window to open, which
+/// takes up to this long. It takes more to suggest that of a client that awaits a reply.
+const REOPENING_TIME: Duration = Duration::from_millis(100);
+const AWAITED_BYTES_MIN: usize = 64 << 10;
 /// The most that Linux then keeps at the client, by default.
 const CLIENT_BYTES_MAX: u64 = 4 << 20;
 /// Beyond so many, the last one grows.
@@ -55,7 +60,7 @@ impl Stalls {
     /// The connection is awake. If its socket was left empty, it stayed so until `earliest`.
     pub(crate) fn look(&mut self, earliest: Time) {
         if self.unread_since.is_none() {
-            self.note_drained(earliest);
+            self.end_by(earliest);
             self.unread_since = Some(earliest);
         }
     }
@@ -96,18 +101,21 @@ impl Stalls {
         }
     }
 
-    pub(crate) fn note_drained(&mut self, now: Time) {
+    /// Its client `awaits_reply` if the input has ended with a whole request that has one.
+    pub(crate) fn note_drained(&mut self, now: Time, awaits_reply: bool) {
         (self.unread_since, self.was_backed_up) = (None, false);
-        // A socket that was full is empty for a moment whenever its window opens again.
         let run_bytes =
             self.read_bytes - std::mem::replace(&mut self.drained_bytes, self.read_bytes);
-        if run_bytes >= WINDOW_BYTES_MIN as u64 {
-            self.stalls
-                .iter_mut()
-                .flat_map(|it| &mut it.resumes_by)
-                .for_each(|at| *at = now + RESUME_TIME);
+        if run_bytes >= if awaits_reply { AWAITED_BYTES_MIN } else { WINDOW_BYTES_MIN } as u64 {
+            let resumptions = self.stalls.iter_mut().flat_map(|it| &mut it.resumes_by);
+            resumptions.for_each(|at| *at = (now + REOPENING_TIME).max(*at));
         }
-        self.stalls.retain(|stall| stall.resumes_by.is_some_and(|at| now < at));
+        self.end_by(now);
+    }
+
+    /// The socket was empty at this time.
+    fn end_by(&mut self, time: Time) {
+        self.stalls.retain(|stall| stall.resumes_by.is_some_and(|at| time < at));
         if self.stalls.is_empty() {
             self.stalls = VecDeque::new();
         }
@@ -140,13 +148,26 @@ mod tests {
             for ms in (3_100..=4_000).step_by(100) {
                 stalls.note_read(unread / 10, at(ms), || [0, 0]);
             }
-            stalls.note_drained(at(4_000));
-            stalls.look(at(4_100));
-            stalls.note_read(100, at(4_100), || [0, 0]);
+            stalls.note_drained(at(4_000), false);
+            stalls.look(at(4_050));
+            stalls.note_read(100, at(4_050), || [0, 0]);
             assert_eq!(stalls.since(), expected);
-            stalls.note_drained(at(4_100));
-            stalls.look(at(4_600));
+            stalls.note_drained(at(4_050), false);
+            stalls.look(at(4_150));
             assert_eq!(stalls.since(), None);
+        }
+    }
+
+    #[test]
+    fn large_values_do_not_keep_a_stall_going_if_they_are_awaited_or_far_apart() {
+        for (gap_ms, is_awaited) in [(300, false), (10, true)] {
+            let mut stalls = Stalls::new(at(0));
+            for ms in (1_000..2_000).step_by(gap_ms) {
+                stalls.look(at(ms));
+                stalls.note_read(20_000, at(ms), || [0, 0]);
+                assert_eq!(stalls.since().is_some(), ms < 1_500);
+                stalls.note_drained(at(ms), is_awaited);
+            }
         }
     }
 

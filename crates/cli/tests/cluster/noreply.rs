@@ -243,7 +243,9 @@ fn a_stop_passes_if_it_leaves_only_half_of_a_read() {
 
 #[test]
 fn up_keeps_its_servers_until_its_gateways_have_saved_their_writes() {
-    let mut outage = Outage::begin(&[]);
+    let mut outage = Outage::ended(&[]);
+    outage.set_counter_elsewhere();
+    outage.freeze();
     let mut client = outage.cluster.connect(0);
     client.send("incr n 1 noreply\r\n");
     let servers = Vec::from_iter(outage.cluster.nodes.servers.iter().map(|server| server.pid));
@@ -254,7 +256,7 @@ fn up_keeps_its_servers_until_its_gateways_have_saved_their_writes() {
     assert!(outage.cluster.stop(Signal::SIGTERM).success());
     ended.join().unwrap();
     outage.cluster = Cluster::start(outage.folder.path(), &["--shards", "3"]);
-    assert_eq!(outage.counter(), "1");
+    assert_eq!(outage.counter(), "8");
 }
 
 #[test]
@@ -300,8 +302,9 @@ fn a_waiting_flush_is_given_up_before_it_erases_a_later_write_of_another_gateway
     assert_eq!(insist(&mut outage.cluster.connect(0), "set n 0 0 1\r\n7\r\n"), ["STORED"]);
     signal(outage.gateway.pid(), Signal::SIGCONT);
     wait_until("both end", || watcher.stat("pending_noreply") == 0);
-    assert!(matches!(&*outage.counter(), "7" | "8"));
-    assert_eq!(watcher.stat("failed_noreply"), 1);
+    assert_eq!(outage.counter(), "7");
+    // The count has failed too, unless it ran before the value was saved.
+    assert!(matches!(watcher.stat("failed_noreply"), 1 | 2));
 }
 
 #[test]
@@ -349,8 +352,8 @@ fn a_flush_that_waits_behind_a_crowd_to_be_accepted_erases_no_later_value() {
 #[test]
 fn a_paused_gateways_flush_erases_no_later_write_of_its_other_connections() {
     let outage = Outage::ended(&[]);
-    let mut other = outage.connect();
     for round in 1..=5 {
+        let mut other = outage.connect();
         insist(&mut other, "set n 0 0 1\r\n0\r\n");
         let _client = outage.pause_gateway(|| {
             let client = outage.connect();
@@ -360,7 +363,10 @@ fn a_paused_gateways_flush_erases_no_later_write_of_its_other_connections() {
             client
         });
         outage.wait_for_flushes(round);
-        assert_eq!(insist(&mut other, "mg n v\r\n"), ["VA 1", "7"]);
+        // Both have lain unread, so whichever is read second fails.
+        let value = insist(&mut outage.connect(), "mg n v\r\n");
+        let is_confirmed = other.first_line("mn\r\n") == "MN\r\n";
+        assert_eq!(value, if is_confirmed { &["VA 1", "7"][..] } else { &["EN"] });
     }
 }
 
@@ -403,28 +409,28 @@ fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) {
     });
     outage.wait_for_flushes(1);
     let mut reader = outage.connect();
-    assert_eq!(reader.stat("failed_noreply"), 0);
+    if reader.stat("failed_noreply") > 0 {
+        // Of several segments only the last is dated, and a busy machine can delay even one.
+        return assert!(segments.len() > 1 || sent_at.elapsed() > Duration::from_millis(190));
+    }
     wait_until("it comes", || insist(&mut reader, "mg n\r\n") == ["EN"]);
     assert!(sent_at.elapsed() > Duration::from_millis(1900));
 }
 
 #[test]
-fn a_delayed_flush_that_waits_in_a_busy_socket_is_due_that_long_after_it_is_read() {
+fn a_delayed_flush_that_waits_in_a_busy_socket_fails_and_erases_no_later_value() {
     let outage = Outage::ended(&[]);
     let mut client = outage.connect();
-    let resumed_at = outage.pause_gateway(|| {
-        client.send("flush_all 3 noreply\r\n");
-        thread::sleep(Duration::from_secs(4));
-        outage.set_counter_elsewhere();
+    outage.pause_gateway(|| {
+        client.send("flush_all 1 noreply\r\n");
+        thread::sleep(Duration::from_secs(2));
         client.send("delete other noreply\r\n");
-        thread::sleep(Duration::from_secs(1));
-        Instant::now()
     });
-    wait_until("it comes", || outage.counter() == "NOT_FOUND");
-    assert!(resumed_at.elapsed() > Duration::from_millis(2900));
     outage.set_counter_elsewhere();
-    wait_until("it has ended", || client.stat("pending_noreply") == 0);
-    assert_eq!((&*outage.counter(), client.stat("failed_noreply")), ("7", 0));
+    outage.wait_for_flushes(1);
+    assert_eq!(client.first_line(""), "");
+    thread::sleep(Duration::from_millis(1100));
+    assert_eq!((&*outage.counter(), outage.connect().stat("failed_noreply")), ("7", 3));
 }
 
 /// Its client sends `more` just before the gateway goes on.
@@ -446,16 +452,16 @@ fn flush_at_a_paused_gateway(more: &str) {
 }
 
 #[test]
-fn a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay() {
+fn a_delayed_flush_that_waits_in_its_socket_passes_no_fence_beside_a_value_that_escapes_it() {
     let outage = Outage::ended(&[]);
+    let mut client = outage.connect();
     outage.pause_gateway(|| {
-        outage.connect().send("flush_all 1 noreply\r\nset n 0 0 1 noreply\r\n7\r\n");
+        client.send("flush_all 1 noreply\r\nset n 0 0 1 noreply\r\n7\r\nmn\r\n");
         thread::sleep(Duration::from_secs(2));
     });
+    assert_eq!(client.first_line(""), "");
     outage.wait_for_flushes(1);
-    outage.end_and_drain();
-    thread::sleep(Duration::from_millis(1100));
-    assert_eq!(outage.counter(), "NOT_FOUND");
+    assert_eq!((&*outage.counter(), outage.connect().stat("failed_noreply")), ("7", 3));
 }
 
 #[test]

@@ -180,6 +180,8 @@ def connect(request):
     return peer
 context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
 reader = connect(b"mg absent q\r\n")
+reader.sendall(b"version\r\n")
+assert reader.recv(99).startswith(b"VERSION")
 with connect(b"set k 0 0 0 noreply\r\n\r\n") as peer:
     os.kill(int(sys.argv[3]), signal.SIGTERM)
     select.select([peer], [], [])

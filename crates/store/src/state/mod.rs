@@ -503,11 +503,11 @@ impl State {
         &mut self,
         request: &WriteRequest,
         dates: Option<Dates>,
-        (origins, is_volatile): (&[Origin], bool),
+        proxied @ (origins, _): (&[Origin], bool),
     ) -> Vec<Reply> {
         let cas_before = self.summary.last_cas;
         let (mut changes, time_ms) = (std::mem::take(&mut self.changes), self.summary.time_ms);
-        let mut judge = self.rivals.judge(request, is_volatile, origins);
+        let mut judge = self.rivals.judge(request, proxied, time_ms);
         let run = |index, write: &_| {
             self.run_judged(&mut judge, write, origins.get(index).copied().unwrap_or_default())
         };

@@ -25,6 +25,10 @@ const LIFE_MS: u64 = 180_000;
 /// Changes are kept, shared with snapshots and forgotten in blocks of at most so many.
 const BLOCK_CHANGES_MAX: u32 = 256;
 const BLOCKS_MIN: u32 = 8;
+/// Loads that have lain unread would push out each other's bases. So the memory may grow to this
+/// many times its limit, for so long after a late write.
+const GROWTH_MAX: usize = 4;
+const GROWTH_TIME_MS: u64 = 5_000;
 
 pub(crate) const CHANGE_BYTES: u64 = size_of::<Noted>() as u64;
 
@@ -35,14 +39,16 @@ pub(crate) struct Rivals {
     /// Oldest first.
     blocks: VecDeque<Arc<Block>>,
     count: usize,
+    /// Set only while a flush with no delay runs.
+    flusher: Option<Author>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Head {
     count_max: u32,
     forgotten: Latest,
-    /// Of the last flush, which counts as its change once it is due.
-    flusher: Author,
+    /// The oldest base of the late writes that are coming, and the log time until which it counts.
+    needed: (u64, u64),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -122,14 +128,18 @@ impl Rivals {
         self.blocks.push_back(Arc::new(block));
     }
 
-    /// A flush has taken effect in the entry of this index and time.
+    /// A flush has taken effect in the entry of this index and time. One that had a delay is a rival
+    /// even of its own connection's writes, which may have been sent within that.
     pub(super) fn note_flush(&mut self, (index, time_ms): (u64, u64)) {
-        let Author { client, connection } = self.head.map(|it| it.flusher).unwrap_or_default();
+        let Author { client, connection } = self.flusher.take().unwrap_or_default();
         self.push(Noted { key_hash: 0, index, client, connection, kind: Kind::Flush }, time_ms);
     }
 
     fn push(&mut self, noted: Noted, time_ms: u64) {
-        let Some(Head { count_max, forgotten, .. }) = &mut self.head else { return };
+        let Some(Head { count_max, forgotten, needed: (base, needed_until_ms) }) = &mut self.head
+        else {
+            return;
+        };
         let length_max = (*count_max / BLOCKS_MIN).clamp(1, BLOCK_CHANGES_MAX) as usize;
         if self.blocks.back().is_none_or(|block| block.changes.len() >= length_max) {
             self.blocks.push_back(Arc::default());
@@ -139,7 +149,10 @@ impl Rivals {
         block.changes.push(noted);
         self.count += 1;
         while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
-            self.count > *count_max as usize || oldest.time_ms.saturating_add(LIFE_MS) < time_ms
+            let is_needed = time_ms < *needed_until_ms && oldest.is_after(*base);
+            let growth = if is_needed { GROWTH_MAX } else { 1 };
+            self.count > *count_max as usize * growth
+                || oldest.time_ms.saturating_add(LIFE_MS) < time_ms
         }) {
             self.count -= oldest.changes.len();
             oldest.changes.iter().for_each(|noted| forgotten.add(noted));
@@ -147,7 +160,12 @@ impl Rivals {
     }
 
     /// Reads back as far as the oldest base. A request that has no origins is only noted.
-    pub(super) fn judge(&self, request: &WriteRequest, evicts: bool, origins: &[Origin]) -> Judge {
+    pub(super) fn judge(
+        &mut self,
+        request: &WriteRequest,
+        (origins, evicts): (&[Origin], bool),
+        time_ms: u64,
+    ) -> Judge {
         let forgotten = self.head.map_or(Latest::unknown_until(u64::MAX), |it| it.forgotten);
         let (client, keys) = (request.client as u64, FxHashMap::default());
         let any_key = [Latest::default(), forgotten];
@@ -159,13 +177,19 @@ impl Rivals {
                 base = base.min(guard.base);
             }
         }
-        if !judge.keys.is_empty() {
-            let is_past =
-                |block: &Arc<Block>| block.changes.last().is_none_or(|it| it.index <= base);
-            let later = self.blocks.range(self.blocks.partition_point(is_past)..);
+        if let Some(Head { needed, .. }) = self.head.as_mut().filter(|_| !judge.keys.is_empty()) {
+            let oldest = if time_ms < needed.1 { base.min(needed.0) } else { base };
+            *needed = (oldest, time_ms.saturating_add(GROWTH_TIME_MS));
+            let later = self.blocks.range(self.blocks.partition_point(|it| !it.is_after(base))..);
             later.flat_map(|block| &block.changes).for_each(|noted| judge.add(noted));
         }
         judge
+    }
+}
+
+impl Block {
+    fn is_after(&self, index: u64) -> bool {
+        self.changes.last().is_some_and(|last| last.index > index)
     }
 }
 
@@ -201,7 +225,7 @@ impl State {
             && !self.changes.is_used()
             && was_empty;
         let forgotten = Latest::unknown_until(if is_new { 0 } else { self.summary.index - 1 });
-        let first = Head { count_max, forgotten, flusher: Author::default() };
+        let first = Head { count_max, forgotten, needed: (0, 0) };
         self.rivals.head.get_or_insert(first).count_max = count_max;
     }
 
@@ -218,11 +242,9 @@ impl State {
         if has_rival && !judge.evicts {
             return OVERTAKEN_REPLY;
         }
-        if let (Change::FlushAll(delay), Some(head)) = (&write.change, &mut self.rivals.head) {
-            head.flusher = author;
-            if delay.as_millis() == 0 {
-                judge.add(&Noted { key_hash: 0, index, client, connection, kind: Kind::Flush });
-            }
+        if matches!(write.change, Change::FlushAll(delay) if delay.as_millis() == 0) {
+            self.rivals.flusher = Some(author);
+            judge.add(&Noted { key_hash: 0, index, client, connection, kind: Kind::Flush });
         }
         let reply = self.run(write);
         if has_rival {
@@ -304,7 +326,9 @@ fn may_undo(change: &Change, has_value: bool) -> bool {
 fn has_changed(change: &Change, reply: Reply) -> bool {
     let edit = if let Change::Conditional(change) = change { Some(&change.edit) } else { None };
     match reply {
-        Reply::Stored { .. } | Reply::Deleted | Reply::Number(_) | Reply::Counted { .. } => true,
+        Reply::Stored { .. } | Reply::Deleted | Reply::Counted { .. } => true,
+        // Clients count by nothing to read from the leader.
+        Reply::Number(_) => !matches!(change, Change::Increment(0) | Change::Decrement(0)),
         Reply::NotFound => {
             *change == Change::Delete
                 || matches!(edit, Some(Edit::Delete | Edit::Invalidate { .. }))

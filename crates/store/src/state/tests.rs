@@ -371,3 +371,32 @@ fn a_flush_in_doubt_takes_a_value_that_was_stored_before_it_was_due() {
     apply(state, 10_000, Action::Tick);
     assert_eq!(get(state, "k"), None);
 }
+
+/// The reply to a late `set` of `k`, and the value that it leaves.
+fn late_set(state: &mut State, base: u64, is_volatile: bool) -> (Reply, Option<String>) {
+    let (writes, guard) =
+        (vec![Write::set("k", "late")], crate::origins::Guard { base, is_held: false });
+    let request = WriteRequest { client: 9, sequence: 1, expires_ms: 1 << 40, writes };
+    let origins = vec![Origin { connection: 1, guard: Some(guard) }];
+    let replies = apply(state, 0, Action::Proxied { request, origins, is_volatile });
+    (replies.unwrap().unwrap()[0], get(state, "k"))
+}
+
+#[test]
+fn only_a_shard_that_has_had_no_write_can_judge_one_from_before_its_memory_began() {
+    for (table, has_run) in [(Table::new(1), true), (two_keys(), false)] {
+        let mut state = State::new(table);
+        apply(&mut state, 0, Action::Tick);
+        let was_empty = state.is_empty();
+        apply(&mut state, 0, Action::Remember { changes_max: 8, was_empty });
+        assert_eq!(late_set(&mut state, 0, false).1.is_some(), has_run);
+    }
+}
+
+#[test]
+fn a_late_write_that_has_a_rival_in_a_volatile_shard_leaves_neither_value_and_does_not_fail() {
+    let mut state = State::new(Table::new(1));
+    apply(&mut state, 0, Action::Remember { changes_max: 8, was_empty: true });
+    run(&mut state, "k", Change::Set(Value::default()));
+    assert!(matches!(late_set(&mut state, 1, true), (Reply::Stored { .. }, None)));
+}

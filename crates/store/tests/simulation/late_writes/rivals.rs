@@ -157,6 +157,7 @@ fn a_late_write_fails_only_where_it_could_undo_a_rivals_change() {
         (Replace(value("2")), Delete, None, true),
         (Add(value("2")), set("3"), Some("3"), true),
         (Cas(value("2"), 1), set("3"), Some("3"), true),
+        (set("2"), Increment(0), Some("2"), true),
         (set("2"), Add(value("3")), Some("2"), true),
         (set("2"), FlushAll(Duration::from_secs(100)), Some("2"), true),
     ] {
@@ -169,29 +170,15 @@ fn a_late_write_fails_only_where_it_could_undo_a_rivals_change() {
 }
 
 #[test]
-fn a_gateway_that_has_never_heard_from_a_new_shard_fails_no_write_without_a_rival() {
-    for (key, expected) in [("k", None), ("other", Some("late"))] {
-        let mut scene = Scene::of_new_gateways();
-        scene.world = World::unformed(1, 3);
-        (scene.world.clients.writing, scene.world.clients.reading) = (false, false);
-        upgrade(&mut scene.world, |_| true);
-        scene.gateways = [0, 1].map(|it| proxy(it, TIMEOUT));
-        scene.gateways[0].mute_until = Time::MAX;
-        scene.run_ms(2_000);
-        scene.hold(0, set("late"));
-        scene.save(1, Write::delete(key));
-        assert_eq!(scene.release(0).as_deref(), expected);
+fn a_delayed_flush_is_a_rival_once_it_is_due_whoever_sent_it() {
+    for flusher in 0..2 {
+        let mut scene = scene();
+        scene.save(flusher, late_flushes::flush(1_500));
+        scene.run_ms(1_100);
+        scene.hold(0, set("2"));
+        scene.run_ms(1_000);
+        assert_eq!((scene.release(0), scene.ending(0)), (None, Ending::Overtaken));
     }
-}
-
-#[test]
-fn a_delayed_flush_is_a_rival_once_it_is_due() {
-    let mut scene = scene();
-    scene.save(1, late_flushes::flush(1_500));
-    scene.run_ms(1_100);
-    scene.hold(0, set("2"));
-    scene.run_ms(1_000);
-    assert_eq!((scene.release(0), scene.ending(0)), (None, Ending::Overtaken));
 }
 
 #[test]
@@ -249,11 +236,21 @@ fn a_rival_is_remembered_through_snapshots_and_a_power_cut_and_so_is_its_absence
 }
 
 /// Has a gateway send more writes than a shard remembers.
-fn load(scene: &mut Scene, index: usize, unread_since: Option<Time>) {
-    for round in 0..200 {
+fn load(
+    scene: &mut Scene,
+    index: usize,
+    (connections, rounds): (u32, u32),
+    unread_since: Option<Time>,
+) {
+    for round in 0..rounds {
         for number in 0..100 {
             let (write, now) = (Write::set(format!("{round}-{number}"), ""), scene.world.now);
-            scene.gateways[index].push_from(1, write, now - unread_since.unwrap_or(now), now);
+            scene.gateways[index].push_from(
+                1 + number % connections,
+                write,
+                now - unread_since.unwrap_or(now),
+                now,
+            );
         }
         scene.run_ms(20);
     }
@@ -264,17 +261,19 @@ fn a_retried_write_undoes_no_delete_however_many_changes_follow_that() {
     let mut scene = scene();
     scene.hold(0, set("stale"));
     scene.save(1, Write::delete("k"));
-    load(&mut scene, 1, None);
+    load(&mut scene, 1, (1, 200), None);
     assert_eq!((scene.release(0), scene.ending(0)), (None, Ending::Overtaken));
 }
 
 #[test]
-fn a_late_load_that_has_no_rival_runs_though_its_shard_cannot_remember_all_of_it() {
-    let mut scene = scene();
-    let since = scene.world.now;
-    scene.run_ms(1_000);
-    load(&mut scene, 0, Some(since));
-    late_flushes::check_endings(&scene.gateways, |_, _| false);
+fn late_loads_that_have_no_rival_run_though_they_are_more_than_their_shard_remembers() {
+    for (connections, rounds) in [(1, 700), (4, 200)] {
+        let mut scene = scene();
+        let since = scene.world.now;
+        scene.run_ms(1_000);
+        load(&mut scene, 0, (connections, rounds), Some(since));
+        late_flushes::check_endings(&scene.gateways, |_, _| false);
+    }
 }
 
 #[test]
