@@ -1,5 +1,7 @@
 # Writes that land late
 
+From format 14 on, [another rule](rivals.md) judges the writes of gateways, and the intake has gone.
+
 A `noreply` write can wait for a minute: in its gateway's backlog, or unread behind a full one. It then replaced a value that another client had saved meanwhile, or brought back a key that another had deleted.
 twemproxy does so with retried writes, and memcached with unread ones, but the waits are of our own making. [An earlier mend](bugs/an-unread-write-lands-after-later-ones.md) in the gateway alone had failed.
 

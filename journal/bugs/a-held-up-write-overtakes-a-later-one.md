@@ -1,6 +1,8 @@
 # A held-up write overtakes a later one
 
-This is open. It came with [dated writes](../late-writes.md), and `0d5881fc` keeps the later value.
+**From format 14 on the later write [fails, where its client can see that](../rivals.md).** No rule can keep it, as the two histories below show. The test is `a_write_that_is_held_up_before_any_gateway_has_it_fails_a_later_one_and_not_in_silence`.
+
+In format 13 it was skipped, and its fence passed. That came with [dated writes](../late-writes.md), and `0d5881fc` keeps the later value.
 
 **How it shows.** A write is held up on its way to one gateway. A later `noreply` write to its key waits at another, which is cut off. The first arrives and lands, and the later one then gives way to it.
 
@@ -13,5 +15,3 @@ So can the network between a client that has no recent stamp and the shard.
 2. The first is sent at 2 s, and arrives at once. The other is as before.
 
 The waiting write should stay in the first, and must give way in the second. The second needs only one fault, so it decides.
-
-**Test.** `a_write_that_is_held_up_before_any_gateway_has_it_overtakes_no_later_one` is expected to fail.

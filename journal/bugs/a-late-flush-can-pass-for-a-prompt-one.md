@@ -55,3 +55,6 @@ Where the socket holds one segment the kernel does date the flush, so there the 
 **Tests.** `a_delayed_flush_that_waits_in_a_busy_socket_is_due_that_long_after_it_is_read` and `a_flushs_delay_counts_from_when_it_is_read`.
 
 **What a client can do.** Ask for a reply. A flush that has said `OK` is in the log, and one that has failed is not sent again.
+
+**Since then.** A delayed flush that may have lain unread for 200 ms fails, which is right in both histories. The values that it would have erased stay, and its connection is closed. Where one segment dates it, that date decides.
+The test is `a_delayed_flush_that_waits_in_a_busy_socket_fails_and_erases_no_later_value`. The cost is that such a flush fails after a pause even if nobody else writes: what it could wrongly erase is stored only later.

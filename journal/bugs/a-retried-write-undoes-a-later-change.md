@@ -1,6 +1,6 @@
 # A retried write undoes a later change
 
-**Mended from format 13 on, as far back as a shard remembers.**
+**Mended from format 14 on, where [a write in doubt fails](../rivals.md).** `a_retried_write_undoes_no_delete_however_many_changes_follow_that` passes. The rest of this page is of format 13.
 
 **How it showed.** A gateway was cut off for 3 s with a `noreply` set in hand. The key was `DELETED` through another gateway 2 s later. After the cut it had the old value again. twemproxy does the same.
 

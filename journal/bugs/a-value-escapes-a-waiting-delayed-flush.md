@@ -25,3 +25,9 @@ Keeping its whole delay would erase what others save meanwhile. Dropping the doo
 **Test.** `a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay`.
 
 **Cost.** Such a flush [is late by as long as it lay unread](a-late-flush-can-pass-for-a-prompt-one.md#a-delay-that-begins-late). A write that is read later than its flush by over the delay, as behind a full backlog, comes after the flush, as it would had the network held it.
+
+**Since then.** A delayed flush that has lain unread fails, so no fence passes beside the value. `a_delayed_flush_that_waits_in_its_socket_passes_no_fence_beside_a_value_that_escapes_it` shows that.
+
+## Behind a saved flush
+
+A model that wrote none of the code saved `flush_all 2`, and sent a `noreply` set through the same gateway, which was cut off until the flush had come. The value stayed, and its fence passed. A flush that had a delay is now [a rival](../rivals.md) of every late write, so that set fails. The test is `a_delayed_flush_is_a_rival_once_it_is_due_whoever_sent_it`.

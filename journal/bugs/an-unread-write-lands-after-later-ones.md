@@ -1,6 +1,6 @@
 # An unread write lands after later ones
 
-**Mended for writes that the gateway has read, or has room to read ahead. Open for the rest.**
+**Mended from format 14 on, where [such a write counts from the start of its stall, and fails in doubt](../rivals.md).** The tests are `so_does_one_that_lies_in_its_clients_kernel` and `an_unread_write_behind_a_read_alters_no_later_value`. The intake has gone, and the rest of this page is of format 13.
 
 **How it showed.** In an outage, others had filled the backlog. A client sent two `noreply` writes to the dead shard and `set k old noreply` to a live one, in under 128 bytes, and closed. A second later `set k new` was `STORED` through the same gateway. After the outage `k` was `old`.
 

@@ -1,6 +1,9 @@
 # Quiet TLS writes after a hang-up are lost
 
-**No server can avoid this, so it is a limit of [the contract for unconfirmed writes](../../docs/promises.md#the-gateway).** A fix was built, and did not help.
+**Mended for every client that has not asked for `version`.** A stopping gateway now sends those no `close_notify`. Dalli needs that word, and asks for the version on each connection, and it ends all its quiet writes with a fence. The run below then lost 0 of 300, and the gateway exited with 0.
+The test is `a_stop_leaves_an_idle_tls_client_nothing_to_read_that_would_cost_it_its_quiet_writes`. The cost is that other meta and binary clients find an unexpected end of TLS at a stop, as text clients did already.
+
+For a client that has asked for the version, and for a write that begins after the close, the rest of this page holds. **No server can avoid that, so it is a limit of [the contract for unconfirmed writes](../../docs/promises.md#the-gateway).** A fix was built, and did not help.
 
 **How it showed.** A stopping gateway hung up on an idle TLS client. That then sent 330 quiet meta sets with no error, and closed without reading. 78 were taken. The stop counts the reset, and so exits with an error.
 

@@ -45,7 +45,8 @@ The gateway sent no miss: in a rerun under `strace`, each of 12 `None`s followed
 **Fix, in part.** In the binary protocol libmemcached reads with `getk` or `getkq`, and counts its requests in the first two bytes of the opaque. Such a read now gets the connection's end in place of its error.
 In an outage, pylibmc's `get` and `gets` then raised, and PHP's `get` and `getMulti` reported a connection failure.
 
-A count that has wrapped to 0 passes for python-binary-memcached's, so one binary read in 65,536 still has its error. That is open, and `a_failed_binary_read_of_libmemcached_is_no_miss_when_its_count_wraps` is expected to fail. To remember a connection's last opaque would mend all but its first request, and has not been built.
+A count that has wrapped to 0 passes for python-binary-memcached's, so one binary read in 65,536 still had its error. The gateway now remembers a connection's last opaque, and `a_failed_binary_read_of_libmemcached_is_no_miss_when_its_count_wraps` passes.
+That leaves a connection's first request. A lone `getk` with an opaque of 0 is the same bytes from either client, and one notices only a close, which the other hides.
 
 **Fix, for text.** libmemcached sends `get k` or `gets k` as any client does, but nothing behind it. So in a durable cache [such a read gets the end too](../failed-reads.md), whoever sent it.
 

@@ -106,6 +106,7 @@ pub struct Attempt<'a> {
 
 /// What the caller of [`Writer::poll`] does next.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "one is matched at once, and never kept")]
 pub enum Step<'a> {
     /// Send this, and report its end to [`Writer::handle_answer`].
     Send(Attempt<'a>),
