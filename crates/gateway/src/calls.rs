@@ -167,9 +167,10 @@ impl<Session: Store> Calls<Session> {
         let (&Action::Flush(delay), Some(timing)) = (&step.action, step.timing) else {
             return start();
         };
-        let is_put_off = timing.unread >= STALL_TIME;
+        let is_put_off = !delay.is_zero() && timing.unread >= STALL_TIME;
+        let sent_at = timing.from - timing.doubt.max(timing.unread);
         self.author.while_alone(step.shard, |since| {
-            if !is_put_off && since - (timing.from - timing.doubt) <= delay + PROMPT_TIME {
+            if !is_put_off && since - sent_at <= delay + PROMPT_TIME {
                 return start();
             }
             let error = CallError { kind: ErrorKind::Service, message: OVERTAKEN.into() };

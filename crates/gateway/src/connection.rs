@@ -533,11 +533,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// at the latest, since the gateway may be paused before the store has it.
     fn date(&mut self, request: &Request, now: Time) {
         let since = self.stalls.since().unwrap_or(now);
-        let earliest = self.arrivals.earliest().min(since);
-        if request.command.is_write() && now - earliest > PROMPT_TIME {
-            self.pipeline.date_from(earliest, Some(since), now);
-        } else if request.is_unheeded() && !matches!(request.command, Command::FlushAll(_)) {
-            self.pipeline.date_from(now, Some(now), now);
+        let earliest = Some(self.arrivals.earliest()).filter(|&it| now - it > PROMPT_TIME);
+        if request.command.is_write() && (request.is_unheeded() || earliest.is_some()) {
+            self.pipeline.date_from(earliest.unwrap_or(now), Some(since), now);
         }
     }
 
@@ -545,23 +543,23 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn time_flush(&mut self, delay: Duration) {
         if delay.is_zero() {
             // Its client has gone on while it lay in the socket, and others may have stored.
-            let (from, doubt) = self.arrival();
-            self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
+            self.pipeline.count_times_from(self.arrival());
         } else if !self.parser.has_met_date() {
             let arrival = self.stalls.since().map(|_| self.arrival());
             // The gateway may have been paused since it last looked at the clock.
             let from = clock::now();
-            let unread = arrival.map_or(Duration::ZERO, |(latest, doubt)| from - latest + doubt);
+            let unread =
+                arrival.map_or(Duration::ZERO, |it| from - it.from + it.doubt.max(it.unread));
             self.pipeline.count_times_from(Timing { unread, ..Timing::of_durations(from) });
         }
     }
 
-    /// By when the last read had come, and how much sooner it can have been sent.
-    fn arrival(&self) -> (Time, Duration) {
-        let latest = self.socket.last_arrival();
-        let doubt = self.arrivals.doubt(latest, self.socket.segments_received());
-        let stalled = self.stalls.since().filter(|_| !doubt.is_zero()).map(|since| latest - since);
-        (latest, doubt.max(stalled.unwrap_or_default()))
+    /// By when the last read had come, and how much sooner it can have come or been sent.
+    fn arrival(&self) -> Timing<Time> {
+        let from = self.socket.last_arrival();
+        let doubt = self.arrivals.doubt(from, self.socket.segments_received());
+        let stalled = self.stalls.since().filter(|_| !doubt.is_zero()).map(|since| from - since);
+        Timing { doubt, unread: stalled.unwrap_or_default(), ..Timing::of_durations(from) }
     }
 
     fn take_whole(&mut self, request: Request, now: Time) {

@@ -5,15 +5,17 @@
 //! position that its proxy had heard of within that time. It runs only if its shard's
 //! [memory](crate::state) shows no rival change since. So no two machines' clocks are compared, and
 //! a wrong rate only scales the margin.
+//!
+//! Healthy loads can queue for longer than that, and would be each other's rivals. So a write may
+//! also have a *horizon*: a time that its leader's clock had surely reached by the end of that
+//! margin. A change that had begun by then is no rival, wherever it is in the log.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-#[cfg(doc)]
-use crate::PROMPT_TIME;
 use crate::dates::{PROMPT_MS, whole_ms};
-use crate::{Epoch, Time};
+use crate::{Epoch, PROMPT_TIME, Time};
 
 /// Clocks may differ by one part in this many, so that much of a stamp's age counts as delay.
 const DRIFT_PARTS: u32 = 16;
@@ -22,6 +24,12 @@ const STAMP_LIFE: Duration = Duration::from_millis(200);
 /// On a long path few writes can be prompt, and a stamp's round trip holds up all of them.
 const STAMP_LIFE_ROUND_TRIPS: u32 = 8;
 const STAMP_LIFE_MAX: Duration = Duration::from_secs(1);
+
+/// A proxy's clock is trusted to move a horizon on, or a change's beginning back, by no more. If it
+/// jumps, that bounds the harm.
+const RECKONING_MAX: Duration = Duration::from_millis(400);
+/// An attempt is sent back for a stamp unless all its writes are older. Those behind it need one too.
+const STAMPED_WAIT_MAX_MS: u32 = 400;
 
 /// What a replica tells a proxy whose attempt it sends back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +45,8 @@ pub struct Sighting {
 pub(crate) struct TermStamp {
     pub(crate) term: u64,
     pub(crate) time: Time,
+    /// Its log time then.
+    pub(crate) log_ms: u64,
 }
 
 /// Such a stamp, at its proxy.
@@ -55,7 +65,20 @@ pub(crate) struct ShownStamp {
     round_trip_ms: u32,
 }
 
+/// What a proxy's clock may have measured as this `time`, at the least.
+fn surely_ms(time: Duration) -> u32 {
+    let time = time.min(RECKONING_MAX);
+    whole_ms(time - time / DRIFT_PARTS)
+}
+
 impl HeardStamp {
+    /// The term and the horizon of a write that counts from `since`, unless it came too late for it.
+    pub(crate) fn horizon(self, since: Time) -> Option<(u64, u64)> {
+        let round_trip = self.heard_at.saturating_sub(self.asked_at).min(PROMPT_TIME);
+        let age = (since + PROMPT_TIME + round_trip).checked_sub(self.heard_at)?;
+        Some((self.stamp.term, self.stamp.log_ms.saturating_add(surely_ms(age).into())))
+    }
+
     /// What an attempt that leaves `now` says of it, unless it is spent.
     pub(crate) fn shown_at(self, now: Time) -> Option<ShownStamp> {
         let (age, round_trip) =
@@ -82,8 +105,36 @@ impl ShownStamp {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origins {
     pub(crate) stamp: Option<ShownStamp>,
-    /// Each with how long it has waited. The bases are positions.
-    pub(crate) writes: Vec<(Origin, u32)>,
+    pub(crate) writes: Vec<Told>,
+}
+
+/// The same of one write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Told {
+    /// Its base is a position.
+    pub(crate) origin: Origin,
+    pub(crate) waited_ms: u32,
+    /// That of its horizon.
+    pub(crate) term: u64,
+}
+
+impl Told {
+    /// For a write that nobody awaits, which counts from `since` and has this base.
+    pub(crate) fn guarded(
+        connection: u32,
+        (base, is_held): (u64, bool),
+        stamps: [Option<HeardStamp>; 2],
+        (since, now): (Time, Time),
+    ) -> Self {
+        let horizons = stamps.into_iter().flatten().filter_map(|stamp| stamp.horizon(since));
+        let ((term, horizon_ms), waited) =
+            (horizons.max().unwrap_or_default(), now.saturating_sub(since));
+        // One that was held may have been sent after the moment from which it counts.
+        let age_ms = if is_held { 0 } else { surely_ms(waited) };
+        let origin =
+            Origin { connection, age_ms, guard: Some(Guard { base, horizon_ms, is_held }) };
+        Self { origin, waited_ms: whole_ms(waited), term }
+    }
 }
 
 /// Of one write.
@@ -91,6 +142,8 @@ pub struct Origins {
 pub(crate) struct Origin {
     /// Which of its proxy's clients sent it, or zero.
     pub(crate) connection: u32,
+    /// It had been sent this long before its attempt left.
+    pub(crate) age_ms: u32,
     /// Set if nobody awaits it. In an entry, set only if it is late too.
     pub(crate) guard: Option<Guard>,
 }
@@ -100,21 +153,22 @@ pub(crate) struct Origin {
 pub(crate) struct Guard {
     /// Changes up to here are not later than the write. In an entry it is an index.
     pub(crate) base: u64,
+    /// Nor are those that had begun before this log time.
+    pub(crate) horizon_ms: u64,
     /// It started late, so its proxy may have started later writes of other connections first.
     pub(crate) is_held: bool,
 }
 
 impl Origins {
-    /// What a leader logs of them, whose log of this `epoch` ends at `last_index`. `None` if a write
-    /// could yet be prompt, and lacks only a stamp.
+    /// What a leader logs of them, whose log of this `epoch` ends at `last_index`. `None` if the
+    /// attempt needs a stamp.
     pub(crate) fn to_log(
         &self,
         now: TermStamp,
         (epoch, last_index): (Epoch, u64),
     ) -> Option<Vec<Origin>> {
         let prompt_ms = self.stamp.and_then(|stamp| stamp.prompt_wait_ms(now));
-        let is_young =
-            |&(it, waited_ms): &(Origin, u32)| it.guard.is_some() && waited_ms < PROMPT_MS;
+        let is_young = |it: &Told| it.origin.guard.is_some() && it.waited_ms < STAMPED_WAIT_MAX_MS;
         if prompt_ms.is_none() && self.writes.iter().any(is_young) {
             return None;
         }
@@ -122,9 +176,13 @@ impl Origins {
         let index_of = |position: u64| {
             position.checked_sub(epoch.position(0)).filter(|&it| it <= last_index).unwrap_or(0)
         };
-        let logged = |&(origin, waited_ms): &(Origin, u32)| {
-            let guard = origin.guard.filter(|_| waited_ms >= prompt_ms.unwrap_or(0));
-            Origin { guard: guard.map(|it| Guard { base: index_of(it.base), ..it }), ..origin }
+        let logged = |&Told { origin, waited_ms, term }: &Told| {
+            let late = origin.guard.filter(|_| waited_ms >= prompt_ms.unwrap_or(0));
+            let guard = late.map(|Guard { base, horizon_ms, is_held }| {
+                let horizon_ms = if term == now.term { horizon_ms } else { 0 };
+                Guard { base: index_of(base), horizon_ms, is_held }
+            });
+            Origin { guard, ..origin }
         };
         Some(self.writes.iter().map(logged).collect())
     }
@@ -139,12 +197,13 @@ mod tests {
     /// The base that is logged for a write of position 7, if its leader's clock shows `leader_ms`
     /// since the stamp, and its proxy's `age_ms`.
     fn base(term: u64, [waited_ms, age_ms, leader_ms]: [u32; 3]) -> Option<Option<u64>> {
-        let stamp = TermStamp { term: 3, time: Time::ZERO };
+        let stamp = TermStamp { term: 3, time: Time::ZERO, log_ms: 0 };
         let heard = HeardStamp { stamp, asked_at: Time::ZERO, heard_at: MS };
-        let guard = Some(Guard { base: Epoch::FIRST.position(7), is_held: false });
-        let writes = vec![(Origin { connection: 1, guard }, waited_ms)];
+        let (base, times) = ((Epoch::FIRST.position(7), false), (Time::ZERO, MS * waited_ms));
+        let writes = vec![Told::guarded(1, base, [None; 2], times)];
         let origins = Origins { stamp: heard.shown_at(MS + MS * age_ms), writes };
-        let logged = origins.to_log(TermStamp { term, time: MS * leader_ms }, (Epoch::FIRST, 9))?;
+        let now = TermStamp { term, time: MS * leader_ms, log_ms: 0 };
+        let logged = origins.to_log(now, (Epoch::FIRST, 9))?;
         Some(logged[0].guard.map(|guard| guard.base))
     }
 
@@ -158,8 +217,8 @@ mod tests {
     }
 
     #[test]
-    fn a_stamp_is_asked_for_only_while_it_could_make_a_write_prompt() {
+    fn a_stamp_is_asked_for_only_while_writes_are_young() {
         assert_eq!([base(4, [10, 0, 1]), base(3, [10, 300, 301])], [None; 2]);
-        assert_eq!([base(4, [50, 0, 1]), base(3, [50, 300, 301])], [Some(Some(7)); 2]);
+        assert_eq!([base(4, [500, 0, 1]), base(3, [500, 300, 301])], [Some(Some(7)); 2]);
     }
 }

@@ -266,8 +266,8 @@ impl Replica {
         let mut waits = writes.filter(|_| self.has_format_13());
         let origins = origins.filter(|_| self.has_format_14());
         let each_wait = waits.iter_mut().flat_map(|it| &mut it.writes);
-        for (wait, (origin, _)) in each_wait.zip(origins.iter().flat_map(|it| &it.writes)) {
-            wait.least.take_if(|_| origin.guard.is_some());
+        for (wait, told) in each_wait.zip(origins.iter().flat_map(|it| &it.writes)) {
+            wait.least.take_if(|_| told.origin.guard.is_some());
         }
         let origins = origins.map(|it| self.find_late_writes(request, &it)).transpose()?;
         Ok((waits.map(|it| self.date_writes(request, &it)).transpose()?, origins))
@@ -285,8 +285,8 @@ impl Replica {
         logged.ok_or_else(|| Refusal::Unstamped { stamp_ms: self.log_time_ms() })
     }
 
-    fn term_stamp(&self) -> TermStamp {
-        TermStamp { term: self.term(), time: self.now }
+    fn term_stamp(&mut self) -> TermStamp {
+        TermStamp { term: self.term(), time: self.now, log_ms: self.log_time_ms() }
     }
 
     fn has_format_14(&self) -> bool {

@@ -1,6 +1,6 @@
 //! A shard's memory of who has changed which key, by which it judges [late writes](crate::origins).
 //!
-//! A *rival* is a change to a late write's key, after its base, that the write need not follow. A
+//! A *rival* is a change to a late write's key, after its base and its horizon, that it need not follow. A
 //! write that may have one does not run. What has been forgotten may have been to any key.
 //!
 //! The memory is only appended to, and is read only for a request that has a late write. Replies
@@ -61,11 +61,19 @@ pub(super) struct Block {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Noted {
     key_hash: u64,
-    index: u64,
+    mark: Mark,
     /// These two are its [`Author`], which as one field would take more room.
     client: u64,
     connection: u32,
     kind: Kind,
+}
+
+/// How late a change is, or the latest of some are.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Mark {
+    index: u64,
+    /// It had been sent by this log time.
+    began_ms: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -84,14 +92,14 @@ struct Author {
     connection: u32,
 }
 
-/// Enough of some changes to tell, for any write, the last that is its rival.
+/// Enough of some changes to tell, for any write, how late its rivals among them can be.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Latest {
-    index: u64,
+    all: Mark,
     author: Author,
-    /// The last that is not of that author's connection, and the last that is not of its client.
-    other_connection: u64,
-    other_client: u64,
+    /// Those that are not of the last author's connection, and those that are not of its client.
+    other_connection: Mark,
+    other_client: Mark,
 }
 
 /// Judges the writes of one request, in order.
@@ -132,7 +140,8 @@ impl Rivals {
     /// even of its own connection's writes, which may have been sent within that.
     pub(super) fn note_flush(&mut self, (index, time_ms): (u64, u64)) {
         let Author { client, connection } = self.flusher.take().unwrap_or_default();
-        self.push(Noted { key_hash: 0, index, client, connection, kind: Kind::Flush }, time_ms);
+        let mark = Mark { index, began_ms: time_ms };
+        self.push(Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush }, time_ms);
     }
 
     fn push(&mut self, noted: Noted, time_ms: u64) {
@@ -166,7 +175,8 @@ impl Rivals {
         (origins, evicts): (&[Origin], bool),
         time_ms: u64,
     ) -> Judge {
-        let forgotten = self.head.map_or(Latest::unknown_until(u64::MAX), |it| it.forgotten);
+        let forgotten =
+            self.head.map_or(Latest::unknown_until(u64::MAX, u64::MAX), |it| it.forgotten);
         let (client, keys) = (request.client as u64, FxHashMap::default());
         let any_key = [Latest::default(), forgotten];
         let mut judge = Judge { client, evicts, keys, any_key };
@@ -189,7 +199,7 @@ impl Rivals {
 
 impl Block {
     fn is_after(&self, index: u64) -> bool {
-        self.changes.last().is_some_and(|last| last.index > index)
+        self.changes.last().is_some_and(|last| last.mark.index > index)
     }
 }
 
@@ -208,7 +218,10 @@ impl Judge {
     fn finds_rival(&self, write: &Write, author: Author, guard: Guard) -> bool {
         let of_key = &self.keys[&xxh3_64(&write.key)][usize::from(amends(&write.change))];
         let mut all = self.any_key.iter().chain([of_key]);
-        all.any(|latest| latest.rival_index(author, guard.is_held) > guard.base)
+        all.any(|latest| {
+            let Mark { index, began_ms } = latest.of_rivals(author, guard.is_held);
+            index > guard.base && began_ms >= guard.horizon_ms
+        })
     }
 }
 
@@ -224,7 +237,10 @@ impl State {
         let is_new = self.summary.epoch_of_versions == Epoch::FIRST.number
             && !self.changes.is_used()
             && was_empty;
-        let forgotten = Latest::unknown_until(if is_new { 0 } else { self.summary.index - 1 });
+        let forgotten = Latest::unknown_until(
+            if is_new { 0 } else { self.summary.index - 1 },
+            self.summary.time_ms,
+        );
         let first = Head { count_max, forgotten, needed: (0, 0) };
         self.rivals.head.get_or_insert(first).count_max = count_max;
     }
@@ -234,9 +250,10 @@ impl State {
         if !self.rivals.is_started() && judge.keys.is_empty() {
             return self.run(write);
         }
-        let Origin { connection, guard } = origin;
+        let Origin { connection, age_ms, guard } = origin;
         let (client, index, time_ms) = (judge.client, self.summary.index, self.summary.time_ms);
         let author = Author { client, connection };
+        let mark = Mark { index, began_ms: time_ms.saturating_sub(age_ms.into()) };
         let has_rival = guard.is_some_and(|guard| judge.finds_rival(write, author, guard))
             && may_undo(&write.change, self.table.get(&write.key, time_ms).is_some());
         if has_rival && !judge.evicts {
@@ -244,7 +261,7 @@ impl State {
         }
         if matches!(write.change, Change::FlushAll(delay) if delay.as_millis() == 0) {
             self.rivals.flusher = Some(author);
-            judge.add(&Noted { key_hash: 0, index, client, connection, kind: Kind::Flush });
+            judge.add(&Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush });
         }
         let reply = self.run(write);
         if has_rival {
@@ -253,7 +270,7 @@ impl State {
         if has_rival || has_changed(&write.change, reply) {
             let is_amendment = amends(&write.change) && !has_rival;
             let kind = if is_amendment { Kind::Amendment } else { Kind::Other };
-            let noted = Noted { key_hash: xxh3_64(&write.key), index, client, connection, kind };
+            let noted = Noted { key_hash: xxh3_64(&write.key), mark, client, connection, kind };
             judge.add(&noted);
             self.rivals.push(noted, time_ms);
         }
@@ -274,27 +291,28 @@ impl Author {
 }
 
 impl Latest {
-    fn unknown_until(index: u64) -> Self {
-        Self { index, author: Author::default(), other_connection: index, other_client: index }
+    fn unknown_until(index: u64, began_ms: u64) -> Self {
+        let all = Mark { index, began_ms };
+        Self { all, author: Author::default(), other_connection: all, other_client: all }
     }
 
-    fn add(&mut self, &Noted { index, client, connection, .. }: &Noted) {
+    fn add(&mut self, &Noted { mark, client, connection, .. }: &Noted) {
         let author = Author { client, connection };
         *self = Self {
-            index,
+            all: Mark { began_ms: mark.began_ms.max(self.all.began_ms), ..mark },
             author,
-            other_connection: self.rival_index(author, true),
-            other_client: self.rival_index(author, false),
+            other_connection: self.of_rivals(author, true),
+            other_client: self.of_rivals(author, false),
         };
     }
 
     /// A proxy keeps its writes to a key in the order in which it started them. So its own are
     /// earlier, unless the write was held up before it started.
-    fn rival_index(&self, author: Author, is_held: bool) -> u64 {
+    fn of_rivals(&self, author: Author, is_held: bool) -> Mark {
         match is_held {
             true if self.author.has_connection_of(author) => self.other_connection,
             false if self.author.has_client_of(author) => self.other_client,
-            _ => self.index,
+            _ => self.all,
         }
     }
 }

@@ -3,15 +3,18 @@
 use super::trail::Trail;
 use super::{Source, Timing};
 use crate::dates::{LeastWait, Wait, whole_ms};
-use crate::origins::{Guard, Origin};
+use crate::origins::{HeardStamp, Origin, Told};
 use crate::{PROMPT_TIME, Stamp, Time};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct WriteDate {
     earliest: Time,
-    /// Set if nobody awaits its reply, so that it may give way: the moment from which it counts,
-    /// with the log time then, if that is known.
-    since: Option<(Time, Option<u64>)>,
+    /// Set if nobody awaits its reply, so that it may give way: the moment by which its date has it
+    /// begin, with the log time then, if that is known.
+    latest: Option<(Time, Option<u64>)>,
+    /// The moment from which it counts, if it has a base. That is earlier after a stall, which must
+    /// not move its date, or it would overtake too little.
+    since: Time,
     /// Its writer took it late, and so may have taken later writes first.
     is_held: bool,
     /// These two are as in its [`Source`].
@@ -32,13 +35,15 @@ impl WriteDate {
         let earliest = timing.map_or(now, |it| it.from.saturating_sub(it.doubt).min(now));
         let unread = timing.filter(|it| is_proxied || !it.unread.is_zero());
         let since = unread.map_or(now, |it| it.from.saturating_sub(it.unread).min(now));
+        let latest = if is_proxied { since.max(earliest) } else { since };
         let reckon = |stamp: Stamp| match is_proxied {
-            true => Some(stamp.reckon_ms(now)?.saturating_sub(whole_ms(now - since).into())),
-            false => stamp.reckon_ms(since),
+            true => Some(stamp.reckon_ms(now)?.saturating_sub(whole_ms(now - latest).into())),
+            false => stamp.reckon_ms(latest),
         };
         Self {
-            earliest: earliest.min(since),
-            since: may_give_way.then(|| (since, stamp.and_then(reckon))),
+            earliest,
+            latest: may_give_way.then(|| (latest, stamp.and_then(reckon))),
+            since,
             is_held: if is_proxied { now - since > PROMPT_TIME } else { unread.is_some() },
             connection,
             has_base: has_base && is_proxied,
@@ -55,11 +60,11 @@ impl WriteDate {
     /// The date of a write that takes the place of others, which its writer took before it. If it
     /// lay unread they may be the later, and must not pass for saved by giving way with it.
     pub(super) fn adopting(self) -> Self {
-        Self { since: self.since.filter(|_| self.is_proxied() || !self.is_held), ..self }
+        Self { latest: self.latest.filter(|_| self.is_proxied() || !self.is_held), ..self }
     }
 
     pub(super) fn may_give_way(self) -> bool {
-        self.since.is_some()
+        self.latest.is_some()
     }
 
     pub(super) fn is_proxied(self) -> bool {
@@ -76,18 +81,23 @@ impl WriteDate {
         Wait {
             most_ms: date.map_or(u32::MAX, |date| since(date.earliest)),
             least: date.and_then(|date| {
-                let (at, began_ms) = date.since?;
+                let (at, began_ms) = date.latest?;
                 Some(LeastWait { ms: since(at), began_ms, was_unread: date.is_held })
             }),
         }
     }
 
-    /// With how long it has waited.
-    pub(super) fn origin(self, trail: Option<&Trail>, now: Time) -> (Origin, u32) {
-        let since = self.since.filter(|_| self.has_base).map(|(at, _)| at);
-        let base = |at| trail.map_or(0, |trail| trail.position_by(at + PROMPT_TIME));
-        let guard = since.map(|at| Guard { base: base(at), is_held: self.is_held });
-        let waited_ms = since.map_or(0, |at| whole_ms(now.saturating_sub(at)));
-        (Origin { connection: self.connection, guard }, waited_ms)
+    pub(super) fn origin(
+        self,
+        trail: Option<&Trail>,
+        stamps: [Option<HeardStamp>; 2],
+        now: Time,
+    ) -> Told {
+        let Self { connection, since, is_held, .. } = self;
+        if !(self.has_base && self.may_give_way()) {
+            return Told { origin: Origin { connection, ..Origin::default() }, ..Told::default() };
+        }
+        let base = trail.map_or(0, |trail| trail.position_by(since + PROMPT_TIME));
+        Told::guarded(connection, (base, is_held), stamps, (since, now))
     }
 }

@@ -141,15 +141,15 @@ impl<Tag> Flight<Tag> {
     /// The same, if any of them is a proxy's in a cluster of format 14.
     pub(super) fn origins(
         &self,
-        stamp: Option<HeardStamp>,
+        stamps: [Option<HeardStamp>; 2],
         trail: Option<&Trail>,
         now: Time,
     ) -> Option<Origins> {
         let dates = self.callers[..self.request.writes.len()].iter().map(|it| it.date);
         let count = if self.probe.is_some() { 0 } else { usize::MAX };
-        let origin = |date: Option<WriteDate>| date.map(|it| it.origin(trail, now));
+        let origin = |date: Option<WriteDate>| date.map(|it| it.origin(trail, stamps, now));
         dates.clone().flatten().any(WriteDate::has_base).then(|| Origins {
-            stamp: stamp.and_then(|stamp| stamp.shown_at(now)),
+            stamp: stamps[0].and_then(|stamp| stamp.shown_at(now)),
             writes: dates.take(count).map(|date| origin(date).unwrap_or_default()).collect(),
         })
     }

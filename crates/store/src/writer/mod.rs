@@ -79,8 +79,8 @@ pub struct Writer<Tag> {
     stamp: Option<Stamp>,
     /// A stamp, and when it was asked for, until the next poll tells when it came.
     new_stamp: Option<(u64, Time)>,
-    /// These two are the same for its writes' origins.
-    term_stamp: Option<HeardStamp>,
+    /// These two are the same for its writes' origins. It keeps the last two, latest first.
+    term_stamps: [Option<HeardStamp>; 2],
     new_term_stamp: Option<(TermStamp, Time)>,
     /// The latest position that it has heard of, other than by a saved write.
     sighted: u64,
@@ -126,7 +126,7 @@ impl<Tag> Writer<Tag> {
             unanswered_at: None,
             stamp: None,
             new_stamp: None,
-            term_stamp: None,
+            term_stamps: [None; 2],
             new_term_stamp: None,
             sighted: 0,
             trail: None,

@@ -65,7 +65,7 @@ pub(super) struct Callers<Tag> {
     timed_at: Option<Time>,
     /// Its caller has named that time, so even a short wait counts.
     is_timed_exactly: bool,
-    /// As in its [`Timing`].
+    /// How much sooner it may have been sent, by its [`Timing`].
     doubt: Duration,
     /// Those times as they were given, once any has been shortened.
     full_times: Option<Box<[Duration]>>,
@@ -93,7 +93,7 @@ impl<Tag> Callers<Tag> {
             list: smallvec![Caller { deadline, retry, is_adopted: false, tag }],
             timed_at: timing.map(|it| it.from).or(pushed_at),
             is_timed_exactly: timing.is_some(),
-            doubt: timing.map_or(Duration::ZERO, |it| it.doubt),
+            doubt: timing.map_or(Duration::ZERO, |it| it.doubt.max(it.unread)),
             full_times: None,
             date: None,
             reliance: None,

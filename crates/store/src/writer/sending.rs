@@ -41,7 +41,8 @@ impl<Tag> Writer<Tag> {
             self.stamp = Some(Stamp { time_ms, asked_at, heard_at: now });
         }
         if let Some((stamp, asked_at)) = self.new_term_stamp.take() {
-            self.term_stamp = Some(HeardStamp { stamp, asked_at, heard_at: now });
+            self.term_stamps =
+                [Some(HeardStamp { stamp, asked_at, heard_at: now }), self.term_stamps[0]];
         }
         if let Some(trail) = &mut self.trail {
             trail.note(self.sighted.max(self.known.position), now);
@@ -167,7 +168,7 @@ impl<Tag> Writer<Tag> {
         flight.update(now);
         let delays = Delays {
             writes: flight.waits(self.stamp, now),
-            origins: flight.origins(self.term_stamp, self.trail.as_ref(), now),
+            origins: flight.origins(self.term_stamps, self.trail.as_ref(), now),
             flush: flight.flush_wait(),
         };
         let (request, time, size_time) = match &flight.probe {

@@ -111,7 +111,7 @@ impl Gateway {
         self.push_timed((write, Some(timing)), connection, Retry::Patiently, now);
     }
 
-    fn push_timed(
+    pub(crate) fn push_timed(
         &mut self,
         timed: (Write, Option<Timing>),
         connection: u32,

@@ -209,6 +209,25 @@ fn prompt_writes_of_two_gateways_to_one_key_all_run() {
 }
 
 #[test]
+fn two_loads_of_the_same_keys_fail_nothing_though_their_writes_queue_for_too_long_to_be_prompt() {
+    let mut scene = scene();
+    for _ in 0..1_000 {
+        for gateway in &mut scene.gateways {
+            let is_open = |it: &&Sent| it.end.is_none();
+            for number in gateway.sent.iter().filter(is_open).count()..1_500 {
+                let write = Write::set(format!("{}", number % 50), "");
+                gateway.push(write, Retry::Patiently, false, scene.world.now);
+            }
+        }
+        scene.run_ms(1);
+    }
+    scene.run_ms(1_000);
+    late_flushes::check_endings(&scene.gateways, |_, _| false);
+    let has_queued = |it: &Sent| it.end.unwrap().1 > it.at + PROMPT_TIME * 3 / 2;
+    assert!(scene.gateways[0].sent.iter().any(has_queued));
+}
+
+#[test]
 fn a_change_that_was_saved_before_a_failover_fails_no_write_that_waits_that_out() {
     let mut scene = scene();
     scene.save(1, Write::set("k", "earlier"));
@@ -298,6 +317,19 @@ fn a_write_that_is_held_up_before_any_gateway_has_it_fails_a_later_one_and_not_i
         (scene.release(0).as_deref(), scene.ending(0)),
         (Some("earlier"), Ending::Overtaken)
     );
+}
+
+#[test]
+fn a_change_that_follows_a_stall_keeps_the_date_by_which_an_old_gateways_write_gives_way() {
+    let mut scene = scene();
+    scene.gateways[0] = Gateway::new(0, TIMEOUT).dating_from(Time::ZERO);
+    scene.save(0, Write::set("k", "1"));
+    scene.hold(0, set("stale"));
+    let now = scene.world.now;
+    let timing = Timing { unread: Duration::from_secs(1), ..Timing::of_durations(now) };
+    scene.gateways[1].push_timed((Write::delete("k"), Some(timing)), 1, Retry::Briefly, now);
+    scene.run_ms(40);
+    assert_eq!(scene.release(0), None);
 }
 
 #[test]
