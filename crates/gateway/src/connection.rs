@@ -371,7 +371,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
         if is_drained {
             self.arrivals.note_drained(now);
-            self.stalls.note_drained(now, !self.is_unfenced && self.socket.input.is_empty());
+            self.stalls.note_drained(now, self.parser.begun(&self.socket.input) == Begun::Nothing);
         } else {
             self.arrivals.note_pushed_back();
         }

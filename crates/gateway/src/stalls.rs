@@ -15,41 +15,44 @@ use crate::background::STALL_TIME;
 
 /// A socket that holds this much may have closed its window.
 const WINDOW_BYTES_MIN: usize = 16 << 10;
-/// After so much without a break, an empty socket may only be waiting for its window to open, which
-/// takes up to this long. It takes more to suggest that of a client that awaits a reply.
-const REOPENING_TIME: Duration = Duration::from_millis(100);
-const AWAITED_BYTES_MIN: usize = 64 << 10;
+/// A window that has opened again brings at least this much without a break.
+const REOPENED_BYTES_MIN: u64 = 60 << 10;
+/// A stall ends this long after its client has been heard to send less than it could.
+const LAST_INPUT_TIME: Duration = Duration::from_millis(100);
 /// The most that Linux then keeps at the client, by default.
 const CLIENT_BYTES_MAX: u64 = 4 << 20;
 /// Beyond so many, the last one grows.
 const STALLS_MAX: usize = 64;
 
 /// One connection's.
+#[derive(Default)]
 pub(crate) struct Stalls {
     /// Unless its socket was left empty, and so would have woken it.
     unread_since: Option<Time>,
     /// It has stopped for want of room since the last stall, which only a fault brings about.
     was_backed_up: bool,
     read_bytes: u64,
-    /// How much had been read when the socket was last empty.
-    drained_bytes: u64,
+    /// How much had been read when the socket was last empty, unless a stall has ended since.
+    drained_bytes: Option<u64>,
     /// Those whose input is not all read, oldest first.
     stalls: VecDeque<Stall>,
+    /// When the last of them ended.
+    ended_at: Time,
+    /// Until then an empty socket does not show that the client's kernel is empty too.
+    resumes_by: Time,
 }
 
 struct Stall {
     began_at: Time,
     /// No input beyond this had been sent when it ended.
     end_bytes: u64,
-    /// Set if the client's kernel may hold some of it. Until then an empty socket does not show that
-    /// all has come.
-    resumes_by: Option<Time>,
+    /// The client's kernel may hold some of that.
+    was_full: bool,
 }
 
 impl Stalls {
     pub(crate) fn new(opened_at: Time) -> Self {
-        let (was_backed_up, read_bytes, drained_bytes, stalls) = Default::default();
-        Self { unread_since: Some(opened_at), was_backed_up, read_bytes, drained_bytes, stalls }
+        Self { unread_since: Some(opened_at), ..Self::default() }
     }
 
     /// The moment from which the last read counts, if that is not when it was made.
@@ -81,10 +84,10 @@ impl Stalls {
         let began_at = self.unread_since.unwrap_or(now);
         if now - began_at >= if self.was_backed_up { PROMPT_TIME } else { STALL_TIME } {
             let [unread, held] = unread();
-            let resumes_by = (bytes + unread >= WINDOW_BYTES_MIN).then(|| now + RESUME_TIME);
-            let more_bytes = (unread + held) as u64 + resumes_by.map_or(0, |_| CLIENT_BYTES_MAX);
-            self.add(Stall { began_at, end_bytes: self.read_bytes + more_bytes, resumes_by });
-            self.was_backed_up = false;
+            let was_full = bytes + unread >= WINDOW_BYTES_MIN;
+            let more_bytes = (unread + held) as u64 + if was_full { CLIENT_BYTES_MAX } else { 0 };
+            self.add(Stall { began_at, end_bytes: self.read_bytes + more_bytes, was_full });
+            (self.was_backed_up, self.drained_bytes, self.ended_at) = (false, None, now);
         }
         // Short waits for room add up, however often a little is read in between.
         self.unread_since = Some(if self.was_backed_up { began_at } else { now });
@@ -95,27 +98,33 @@ impl Stalls {
         match self.stalls.back_mut() {
             Some(last) if is_full || stall.end_bytes <= last.end_bytes => {
                 last.end_bytes = last.end_bytes.max(stall.end_bytes);
-                last.resumes_by = last.resumes_by.max(stall.resumes_by);
+                last.was_full |= stall.was_full;
             }
             _ => self.stalls.push_back(stall),
         }
     }
 
-    /// Its client `awaits_reply` if the input has ended with a whole request that has one.
-    pub(crate) fn note_drained(&mut self, now: Time, awaits_reply: bool) {
+    /// The socket is empty. The input `is_whole` unless it has ended within a request.
+    pub(crate) fn note_drained(&mut self, now: Time, is_whole: bool) {
         (self.unread_since, self.was_backed_up) = (None, false);
-        let run_bytes =
-            self.read_bytes - std::mem::replace(&mut self.drained_bytes, self.read_bytes);
-        if run_bytes >= if awaits_reply { AWAITED_BYTES_MIN } else { WINDOW_BYTES_MIN } as u64 {
-            let resumptions = self.stalls.iter_mut().flat_map(|it| &mut it.resumes_by);
-            resumptions.for_each(|at| *at = (now + REOPENING_TIME).max(*at));
+        let run_bytes = self.drained_bytes.replace(self.read_bytes).map(|it| self.read_bytes - it);
+        let Some(began_at) = self.since() else { return };
+        match run_bytes {
+            Some(0) => {}
+            Some(..REOPENED_BYTES_MIN) if is_whole => {
+                let at = (now + LAST_INPUT_TIME).max(self.ended_at + RESUME_TIME);
+                self.resumes_by = self.resumes_by.min(at);
+            }
+            // If the news of an open window is lost, a kernel asks again only after as long as that
+            // has been shut, or twice as long.
+            _ => self.resumes_by = now + RESUME_TIME.max(2 * (self.ended_at - began_at)),
         }
         self.end_by(now);
     }
 
     /// The socket was empty at this time.
     fn end_by(&mut self, time: Time) {
-        self.stalls.retain(|stall| stall.resumes_by.is_some_and(|at| time < at));
+        self.stalls.retain(|stall| stall.was_full && time < self.resumes_by);
         if self.stalls.is_empty() {
             self.stalls = VecDeque::new();
         }
@@ -139,34 +148,41 @@ mod tests {
         }
     }
 
+    /// A stall of 2 s, whose input is read by 4 s.
+    fn drained_after_a_stall(unread: usize) -> Stalls {
+        let mut stalls = Stalls::new(at(1_000));
+        stalls.note_read(100, at(3_000), || [unread, 0]);
+        assert_eq!(stalls.since(), Some(at(1_000)));
+        for ms in (3_100..=4_000).step_by(100) {
+            stalls.note_read(unread / 10, at(ms), || [0, 0]);
+        }
+        stalls.note_drained(at(4_000), true);
+        stalls
+    }
+
     #[test]
-    fn a_stall_covers_the_clients_kernel_only_if_the_socket_was_full() {
-        for (unread, expected) in [(100, None), (1 << 20, Some(at(1_000)))] {
-            let mut stalls = Stalls::new(at(1_000));
-            stalls.note_read(100, at(3_000), || [unread, 0]);
-            assert_eq!(stalls.since(), Some(at(1_000)));
-            for ms in (3_100..=4_000).step_by(100) {
-                stalls.note_read(unread / 10, at(ms), || [0, 0]);
-            }
-            stalls.note_drained(at(4_000), false);
-            stalls.look(at(4_050));
-            stalls.note_read(100, at(4_050), || [0, 0]);
-            assert_eq!(stalls.since(), expected);
-            stalls.note_drained(at(4_050), false);
-            stalls.look(at(4_150));
-            assert_eq!(stalls.since(), None);
+    fn a_stall_covers_the_clients_kernel_if_the_socket_was_full_until_that_must_have_asked_again() {
+        for (unread, ms, is_covered) in
+            [(100, 4_001, false), (1 << 20, 7_900, true), (1 << 20, 8_100, false)]
+        {
+            let mut stalls = drained_after_a_stall(unread);
+            stalls.look(at(ms));
+            stalls.note_read(100, at(ms), || [0, 0]);
+            assert_eq!(stalls.since().is_some(), is_covered, "{unread} {ms}");
         }
     }
 
     #[test]
-    fn large_values_do_not_keep_a_stall_going_if_they_are_awaited_or_far_apart() {
-        for (gap_ms, is_awaited) in [(300, false), (10, true)] {
-            let mut stalls = Stalls::new(at(0));
-            for ms in (1_000..2_000).step_by(gap_ms) {
+    fn only_input_that_a_window_or_a_slow_path_has_cut_short_keeps_a_stall_going() {
+        for (bytes, is_whole, goes_on) in
+            [(20_000, true, false), (1_400, false, true), (65_000, true, true)]
+        {
+            let mut stalls = drained_after_a_stall(100_000);
+            for ms in (4_300..10_000).step_by(300) {
                 stalls.look(at(ms));
-                stalls.note_read(20_000, at(ms), || [0, 0]);
-                assert_eq!(stalls.since().is_some(), ms < 1_500);
-                stalls.note_drained(at(ms), is_awaited);
+                stalls.note_read(bytes, at(ms), || [0, 0]);
+                assert_eq!(stalls.since().is_some(), goes_on || ms == 4_300, "{bytes} {ms}");
+                stalls.note_drained(at(ms), is_whole);
             }
         }
     }

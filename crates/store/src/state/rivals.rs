@@ -66,6 +66,7 @@ struct Noted {
     client: u64,
     connection: u32,
     kind: Kind,
+    is_load: bool,
 }
 
 /// How late a change is, or the latest of some are.
@@ -107,8 +108,9 @@ pub(super) struct Judge {
     client: u64,
     /// A volatile shard may lose any key, so a late write there runs and its key is then evicted.
     evicts: bool,
-    /// By the hash of each late write's key: all its changes, and those that are no amendments.
-    keys: FxHashMap<u64, [Latest; 2]>,
+    /// By the hash of each late write's key, those of its changes that are not of loads and those
+    /// that are. Of each it has all, and those that are no amendments.
+    keys: FxHashMap<u64, [[Latest; 2]; 2]>,
     /// Flushes, and all that was forgotten when the request began.
     any_key: [Latest; 2],
 }
@@ -141,7 +143,10 @@ impl Rivals {
     pub(super) fn note_flush(&mut self, (index, time_ms): (u64, u64)) {
         let Author { client, connection } = self.flusher.take().unwrap_or_default();
         let mark = Mark { index, began_ms: time_ms };
-        self.push(Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush }, time_ms);
+        self.push(
+            Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush, is_load: false },
+            time_ms,
+        );
     }
 
     fn push(&mut self, noted: Noted, time_ms: u64) {
@@ -207,7 +212,8 @@ impl Judge {
     fn add(&mut self, noted: &Noted) {
         if noted.kind == Kind::Flush {
             self.any_key[0].add(noted);
-        } else if let Some([all, others]) = self.keys.get_mut(&noted.key_hash) {
+        } else if let Some(of_key) = self.keys.get_mut(&noted.key_hash) {
+            let [all, others] = &mut of_key[usize::from(noted.is_load)];
             all.add(noted);
             if noted.kind != Kind::Amendment {
                 others.add(noted);
@@ -216,8 +222,9 @@ impl Judge {
     }
 
     fn finds_rival(&self, write: &Write, author: Author, guard: Guard) -> bool {
-        let of_key = &self.keys[&xxh3_64(&write.key)][usize::from(amends(&write.change))];
-        let mut all = self.any_key.iter().chain([of_key]);
+        let of_key = &self.keys[&xxh3_64(&write.key)][..2 - usize::from(guard.passes_loads)];
+        let of_key = of_key.iter().map(|it| &it[usize::from(amends(&write.change))]);
+        let mut all = self.any_key.iter().chain(of_key);
         all.any(|latest| {
             let Mark { index, began_ms } = latest.of_rivals(author, guard.is_held);
             index > guard.base && began_ms >= guard.horizon_ms
@@ -250,7 +257,7 @@ impl State {
         if !self.rivals.is_started() && judge.keys.is_empty() {
             return self.run(write);
         }
-        let Origin { connection, age_ms, guard } = origin;
+        let Origin { connection, age_ms, is_load, guard } = origin;
         let (client, index, time_ms) = (judge.client, self.summary.index, self.summary.time_ms);
         let author = Author { client, connection };
         let mark = Mark { index, began_ms: time_ms.saturating_sub(age_ms.into()) };
@@ -261,7 +268,7 @@ impl State {
         }
         if matches!(write.change, Change::FlushAll(delay) if delay.as_millis() == 0) {
             self.rivals.flusher = Some(author);
-            judge.add(&Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush });
+            judge.add(&Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush, is_load });
         }
         let reply = self.run(write);
         if has_rival {
@@ -270,7 +277,8 @@ impl State {
         if has_rival || has_changed(&write.change, reply) {
             let is_amendment = amends(&write.change) && !has_rival;
             let kind = if is_amendment { Kind::Amendment } else { Kind::Other };
-            let noted = Noted { key_hash: xxh3_64(&write.key), mark, client, connection, kind };
+            let noted =
+                Noted { key_hash: xxh3_64(&write.key), mark, client, connection, kind, is_load };
             judge.add(&noted);
             self.rivals.push(noted, time_ms);
         }

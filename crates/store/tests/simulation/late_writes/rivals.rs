@@ -228,6 +228,25 @@ fn two_loads_of_the_same_keys_fail_nothing_though_their_writes_queue_for_too_lon
 }
 
 #[test]
+fn a_loads_write_passes_only_another_load_and_only_after_a_short_wait() {
+    for (is_load, wait_ms, runs) in [
+        ([true; 2], 100, true),
+        ([true; 2], 300, false),
+        ([true, false], 100, false),
+        ([false, true], 100, false),
+    ] {
+        let mut scene = scene();
+        (0..2).for_each(|index| scene.gateways[index].is_loading = is_load[index]);
+        scene.gateways[0].mute_until = Time::MAX;
+        scene.gateways[0].push(Write::set("k", "late"), Retry::Patiently, false, scene.world.now);
+        scene.run_ms(wait_ms);
+        scene.gateways[1].push(Write::set("k", "later"), Retry::Patiently, false, scene.world.now);
+        scene.run_ms(20);
+        assert_eq!(scene.release(0).unwrap() == "late", runs, "{is_load:?} {wait_ms}");
+    }
+}
+
+#[test]
 fn a_change_that_was_saved_before_a_failover_fails_no_write_that_waits_that_out() {
     let mut scene = scene();
     scene.save(1, Write::set("k", "earlier"));
