@@ -8,7 +8,8 @@
 2. A write is *prompt* if its wait and its attempt's way come to under 40 ms and a round trip. The leader measures the way by a stamp of its own clock, and counts a sixteenth of the stamp's age as delay. A prompt write runs unjudged, so healthy writers to one key never fail each other.
 3. Any other has a *base*: the last position that its gateway had heard of within 40 ms. A change to its key after that, from another client, is a *rival*, and so is anything that the shard has forgotten since.
 4. A write that has lain unread counts from the start of its *stall*. Its gateway's other connections are then rivals too.
-5. A write with a rival fails, unless it can undo nothing. In a volatile shard it runs, and its key is evicted.
+5. A change is no rival if it had begun by the write's *horizon*: the log time that a stamp shows the leader to have reached by the end of the margin. Nor is one load's write a rival of another's that is under 200 ms late.
+6. A write with a rival fails, unless it can undo nothing. In a volatile shard it runs, and its key is evicted.
 
 A model of sets on one shard came first. In 200 seeds, with clocks up to 6% off, the rule undid none of 30,083 writes and lost none of 302,703 that had no rival. Each part was then left out:
 
@@ -27,23 +28,26 @@ A model of sets on one shard came first. In 200 seeds, with clocks up to 6% off,
 | Where do stamps come from? | Refusals only. One lasts for 200 ms. | A stamp in each answer would have touched every reader of answers. A `noreply` write takes one more round trip for each shard and 200 ms. |
 | When does the memory begin? | With an entry of its own, as soon as a leader has format 14. | Begun by the first write, it would not reach the base of a load that is late from the start. |
 | What of forgotten changes? | The last one's author is kept, with the last index of any other. | A lone load then never fails, however small the memory. |
-| How is the memory searched? | Once for each request that has a late write, back to the oldest base. | An index would cost every write. Chains by hash are quadratic for a hot counter. This was reasoned, and not measured. |
+| How is the memory searched? | Once for each request that has a late write, back to the oldest base, unless a set of the changed keys rules that out. | An index would cost every write, so the set exists only while late writes come. Without it, 900,000 writes after a pause took 57 s, where 0.2.0 took 15. |
 | What becomes of the dates? | Attempts still carry them, and the old memory is still fed. | A gateway of 0.2.0 must go on giving way to new gateways' changes, and a leader may have an older map than its gateway. Patient writes of other programs, such as a restore, keep that rule too. |
 | And a new gateway before the upgrade? | It dates a write from the start of its stall, and fails one that is skipped. | A failure can be seen, so too early a date is safe. That let the intake go. |
 | And flushes? | They keep their own check. | It already fails in doubt. |
 | When is a failure told? | At the connection's next request that wants a reply. | A close would lose the writes that are on their way. |
 
-**Not built: letting the provably later of two waiting writes run.** Both land under one leader, which could compare their waits with 6% to spare. That would save most lost invalidations in long outages. But clocks would decide again, and a gateway whose clock had stood still would undo a fenced write. In failovers it would save few, as the counts below show.
+**Not built: letting the provably later of two waiting writes run.** A horizon does that only from a stamp that came in time. After an outage both land under one leader, which could compare their waits with 6% to spare. That would save most lost invalidations in long outages. But clocks would decide again, and a gateway whose clock had stood still would undo a fenced write. In failovers it would save few, as the counts below show.
 
 ## Wrong guesses
 
 - **A stall ends at an empty socket 500 ms on.** A loader's socket is empty for a moment each time that its window opens, with a megabyte still in the client's kernel. In three trials of four, 54 to 70 of 100 confirmed values were replaced. A full run of input now extends the stall.
-- **Extending it by 500 ms.** A client that sent 20 KB every 300 ms was then still dated to a pause 15 s later. It is 100 ms now, and more input is needed of a client that awaits replies.
+- **Extending it by 500 ms.** A client that sent 20 KB every 300 ms was then still dated to a pause 15 s later. A stall now ends once its client has sent less than a window, and stopped between requests.
+- **A client's kernel resumes within 500 ms.** With the gateway's packets to it lost for 2 s, it asked again later than that, and 126 of 126 confirmed values were undone. The intake had prevented that. A silent client now has twice as long as its window was shut.
+- **A date may be as early as a base.** An awaited `set` after a stall was dated to that, and so overtook no old gateway's waiting write, in 4 runs of 4. A stall now moves no date.
+- **Healthy writes are prompt.** With round trips of 16 ms, two loads of the same keys failed 14 to 38% of their writes, since those queued for over 40 ms. Horizons left 1 to 2% in each round, and the margin between loads is for the rest. It weakens the order of two loads' fenced writes from 40 to 240 ms, which their time in sockets already passed.
 - **A gateway has heard from its shards by the time that it has clients.** A test froze the servers just after a start, and its writes failed with no rival. A gateway now reads each shard before it listens, and a shard that has never had a write needs no base.
 - **Only other gateways push a base out of the memory.** Four connections of one paused gateway loaded 400,000 keys of their own into servers of 256 MiB, and 104,107 failed. The memory now grows fourfold while late writes come. That only moves the limit.
 - **A flush is its sender's change.** One that has a delay [must be everybody's rival](bugs/a-value-escapes-a-waiting-delayed-flush.md#behind-a-saved-flush).
 
-A model that wrote none of the code found the second, fourth and fifth.
+A model that wrote none of the code found all but the first, and the one about a start.
 
 ## What it costs
 
@@ -53,5 +57,5 @@ COUNTS
 
 - Of two gateways' waiting writes to a key, the first to land stays. A `delete` that loses leaves the old value, and its connection is closed. 0.2.0 usually kept the later one.
 - A change in the last second before all servers pause is a rival at a gateway that has not heard of it.
-- Each change takes 32 more bytes for up to three minutes, in memory and in snapshots. An idle gateway reads up to 100 keys a second.
+- Each change takes 40 more bytes for up to three minutes, in memory and in snapshots. An idle gateway reads up to 100 keys a second.
 - The cost in throughput was not measured.

@@ -411,7 +411,10 @@ fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) {
     let mut reader = outage.connect();
     if reader.stat("failed_noreply") > 0 {
         // Of several segments only the last is dated, and a busy machine can delay even one.
-        return assert!(segments.len() > 1 || sent_at.elapsed() > Duration::from_millis(190));
+        assert!(segments.len() > 1 || sent_at.elapsed() > Duration::from_millis(190));
+        assert_eq!(std::io::read_to_string(client).unwrap_or_default(), "", "the fence has passed");
+        thread::sleep(Duration::from_millis(2100));
+        return assert_ne!(outage.counter(), "NOT_FOUND");
     }
     wait_until("it comes", || insist(&mut reader, "mg n\r\n") == ["EN"]);
     assert!(sent_at.elapsed() > Duration::from_millis(1900));

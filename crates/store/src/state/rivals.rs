@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,6 +30,12 @@ const BLOCKS_MIN: u32 = 8;
 const GROWTH_MAX: usize = 4;
 const GROWTH_TIME_MS: u64 = 5_000;
 
+/// Reading back through fewer blocks costs too little to need a [`Sieve`].
+const SIEVED_BLOCKS_MIN: usize = 32;
+
+/// What a flush has for a key.
+const FLUSH_HASH: u64 = 0;
+
 pub(crate) const CHANGE_BYTES: u64 = size_of::<Noted>() as u64;
 
 #[derive(Clone, Default)]
@@ -39,8 +45,20 @@ pub(crate) struct Rivals {
     /// Oldest first.
     blocks: VecDeque<Arc<Block>>,
     count: usize,
+    sieve: Sieve,
     /// Set only while a flush with no delay runs.
     flusher: Option<Author>,
+}
+
+/// While late writes come, an index and the hashes of all the keys that have changed after that.
+/// It spares a load of other keys the reading back, and changes no reply, so a copy has none.
+#[derive(Default)]
+struct Sieve(Option<(u64, FxHashSet<u64>)>);
+
+impl Clone for Sieve {
+    fn clone(&self) -> Self {
+        Self(None)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -144,7 +162,14 @@ impl Rivals {
         let Author { client, connection } = self.flusher.take().unwrap_or_default();
         let mark = Mark { index, began_ms: time_ms };
         self.push(
-            Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush, is_load: false },
+            Noted {
+                key_hash: FLUSH_HASH,
+                mark,
+                client,
+                connection,
+                kind: Kind::Flush,
+                is_load: false,
+            },
             time_ms,
         );
     }
@@ -162,6 +187,8 @@ impl Rivals {
         block.time_ms = time_ms;
         block.changes.push(noted);
         self.count += 1;
+        self.sieve.0.take_if(|it| *needed_until_ms <= time_ms || it.1.len() > 2 * self.count);
+        self.sieve.0.iter_mut().for_each(|(_, hashes)| _ = hashes.insert(noted.key_hash));
         while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
             let is_needed = time_ms < *needed_until_ms && oldest.is_after(*base);
             let growth = if is_needed { GROWTH_MAX } else { 1 };
@@ -196,7 +223,17 @@ impl Rivals {
             let oldest = if time_ms < needed.1 { base.min(needed.0) } else { base };
             *needed = (oldest, time_ms.saturating_add(GROWTH_TIME_MS));
             let later = self.blocks.range(self.blocks.partition_point(|it| !it.is_after(base))..);
-            later.flat_map(|block| &block.changes).for_each(|noted| judge.add(noted));
+            let is_long = later.len() >= SIEVED_BLOCKS_MIN;
+            let later = later.flat_map(|block| &block.changes);
+            self.sieve.0.take_if(|(from, _)| base < *from);
+            if is_long && self.sieve.0.is_none() {
+                self.sieve.0 = Some((base, later.clone().map(|noted| noted.key_hash).collect()));
+            }
+            let mut wanted = judge.keys.keys().chain([&FLUSH_HASH]);
+            if self.sieve.0.as_ref().is_none_or(|(_, hashes)| wanted.any(|it| hashes.contains(it)))
+            {
+                later.for_each(|noted| judge.add(noted));
+            }
         }
         judge
     }
@@ -268,7 +305,14 @@ impl State {
         }
         if matches!(write.change, Change::FlushAll(delay) if delay.as_millis() == 0) {
             self.rivals.flusher = Some(author);
-            judge.add(&Noted { key_hash: 0, mark, client, connection, kind: Kind::Flush, is_load });
+            judge.add(&Noted {
+                key_hash: FLUSH_HASH,
+                mark,
+                client,
+                connection,
+                kind: Kind::Flush,
+                is_load,
+            });
         }
         let reply = self.run(write);
         if has_rival {

@@ -73,6 +73,11 @@ impl WriteDate {
         self.connection > 0
     }
 
+    /// The moment whose position is its base, if it was held up before it started.
+    pub(super) fn held_base_at(self) -> Option<Time> {
+        (self.is_held && self.may_give_way()).then(|| self.since + PROMPT_TIME)
+    }
+
     pub(super) fn has_base(self) -> bool {
         self.has_base
     }

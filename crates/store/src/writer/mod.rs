@@ -216,6 +216,11 @@ impl<Tag> Writer<Tag> {
         let mut callers = Callers::new((&write, timing), deadline, retry, tag, self.writes_taken);
         let may_give_way = retry == Retry::Patiently && !backlog::is_flush(&write);
         callers.date = source.map(|it| WriteDate::new((it, self.stamp), timing, may_give_way));
+        if let (Some(trail), Some(at)) =
+            (&mut self.trail, callers.date.and_then(WriteDate::held_base_at))
+        {
+            trail.pin(at, self.polled_at);
+        }
         let sent_at = callers.timed_at().unwrap_or(self.polled_at);
         self.expiring.note_follower(&write, sent_at, callers.has_patient());
         if callers.has_patient()

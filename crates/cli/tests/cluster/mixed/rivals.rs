@@ -51,8 +51,13 @@ impl Rivals {
             writer.join().unwrap()
         });
         for (key, senders) in senders.into_iter().enumerate() {
-            let have_run = Vec::from_iter(senders.into_iter().map(|it| has_run(it, &name(key))));
-            let expected = match have_run[..] {
+            let Ok([earlier, mut later]) = <[_; 2]>::try_from(senders) else { unreachable!() };
+            let have_run = match is_awaited(key) {
+                true if later.first_line("") != "STORED\r\n" => continue,
+                true => [has_run(earlier, &name(key)), true],
+                false => [earlier, later].map(|sender| has_run(sender, &name(key))),
+            };
+            let expected = match have_run {
                 [_, true] if is_deleted(key) => "NOT_FOUND\r\n",
                 [_, true] => "2\r\n",
                 [true, false] => "1\r\n",
@@ -69,6 +74,11 @@ fn has_run(mut sender: Memcached, key: &str) -> bool {
     let mut ask = |request: &str| sender.try_first_line(request).unwrap_or_default();
     wait_until("the write ends", || !ask(&format!("mg {key}\r\n")).starts_with("SERVER_ERROR"));
     ask("mn\r\n") == "MN\r\n"
+}
+
+/// Such a later write never fails for the earlier one.
+fn is_awaited(key: usize) -> bool {
+    key % 3 == 1
 }
 
 fn is_deleted(key: usize) -> bool {
@@ -97,6 +107,7 @@ fn write(
             let sender = Memcached::connect(gateways[1 - key % 2]);
             sender.send(&match is_deleted(key) {
                 true => format!("delete {} noreply\r\n", name(key)),
+                false if is_awaited(key) => format!("set {} 0 0 1\r\n2\r\n", name(key)),
                 false => format!("set {} 0 0 1 noreply\r\n2\r\n", name(key)),
             });
             senders[key].push(sender);

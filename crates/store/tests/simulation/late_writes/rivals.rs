@@ -315,6 +315,22 @@ fn late_loads_that_have_no_rival_run_though_they_are_more_than_their_shard_remem
 }
 
 #[test]
+fn a_long_late_load_still_fails_for_a_rival_from_before_it_or_from_within_it() {
+    let mut scene = scene();
+    let since = scene.world.now;
+    scene.run_ms(500);
+    scene.save(1, Write::delete("before"));
+    load(&mut scene, 0, (1, 100), Some(since));
+    scene.save(1, Write::delete("within"));
+    for (key, fails) in [("before", true), ("within", true), ("other", false)] {
+        let now = scene.world.now;
+        scene.gateways[0].push_from(1, Write::set(key, ""), now - since, now);
+        scene.run_ms(100);
+        assert_eq!(scene.ending(0) == Ending::Overtaken, fails, "{key}");
+    }
+}
+
+#[test]
 fn a_write_that_lay_unread_follows_only_its_own_connection() {
     for (connection, expected) in [(1, Some("unread")), (2, None)] {
         let mut scene = scene();
