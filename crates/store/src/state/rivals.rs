@@ -229,9 +229,10 @@ impl Rivals {
             if is_long && self.sieve.0.is_none() {
                 self.sieve.0 = Some((base, later.clone().map(|noted| noted.key_hash).collect()));
             }
-            let mut wanted = judge.keys.keys().chain([&FLUSH_HASH]);
-            if self.sieve.0.as_ref().is_none_or(|(_, hashes)| wanted.any(|it| hashes.contains(it)))
-            {
+            let is_met = |(_, hashes): &(u64, FxHashSet<u64>)| {
+                judge.keys.keys().chain([&FLUSH_HASH]).any(|hash| hashes.contains(hash))
+            };
+            if self.sieve.0.as_ref().is_none_or(is_met) {
                 later.for_each(|noted| judge.add(noted));
             }
         }
