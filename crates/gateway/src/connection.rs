@@ -20,6 +20,7 @@ use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
 use crate::pipeline::{Pipeline, READ_AHEAD_BYTES, SHORT_PIPELINE_BYTES_MAX};
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
+use crate::stalls::Stalls;
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
 use crate::tcp;
@@ -71,8 +72,11 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     /// Reading last stopped behind a write for which the backlog had no room, or before its value.
     is_backed_up: bool,
     arrivals: Arrivals<'a>,
+    stalls: Stalls,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
+    /// It has asked for the version, as Dalli does on each connection.
+    may_be_dalli: bool,
     /// Its last request was a write that wants no reply.
     is_unfenced: bool,
     /// Its present pipeline has a request that wants a reply, so its client is taken to be reading.
@@ -111,7 +115,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             starved_since,
             is_backed_up: false,
             arrivals: Arrivals::new(&shared.pulse, opened_at),
+            stalls: Stalls::new(opened_at),
             may_never_read: true,
+            may_be_dalli: false,
             is_unfenced: false,
             is_awaited: false,
             ends_with_get: false,
@@ -208,7 +214,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         loop {
             self.pipeline.poll_calls(context);
             // A client that does not read stops here, and so stops being read.
-            ready!(self.socket.poll_send(context));
+            if self.socket.poll_send(context).is_pending() {
+                self.look(clock::now());
+                return Poll::Pending;
+            }
             let has_replied = self.put_replies();
             let has_read = self.read_requests(context);
             if !self.is_leaving() && self.pipeline.has_said_all() && self.socket.output.is_empty() {
@@ -284,8 +293,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
+    /// An idle client that a stop hangs up on may go on to send quiet writes and close. Only Dalli
+    /// needs TLS's word for the end, and it ends all its quiet writes with a fence.
     fn hang_up(&mut self, context: &mut Context) {
-        let may_never_read = self.may_never_read || self.may_have_closed();
+        let may_write_blindly = self.shared.is_stopping() && !self.may_be_dalli;
+        let may_never_read = self.may_never_read || self.may_have_closed() || may_write_blindly;
         self.socket.hang_up(context, may_never_read && !self.pipeline.is_closed_at_get());
     }
 
@@ -303,8 +315,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read, mut bytes_read) = (clock::now(), false, 0);
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
-        let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
-        self.arrivals.look(self.pipeline.woken_at(now), now, unread);
+        self.look(now);
         self.pipeline.look_ahead(&self.parser, &mut self.socket);
         while self.has_room_in_backlog()
             && !self.is_leaving()
@@ -358,16 +369,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             has_read = true;
             self.parse_input(now, *clocks);
         }
-        // While a request is under way, the writes behind it could not count from their arrival.
-        if (self.is_backed_up || self.starved_since.is_some())
-            && self.pipeline.is_empty()
-            && !self.is_leaving()
-        {
-            self.socket.poll_intake(context, &self.shared.background);
+        if is_drained {
+            self.arrivals.note_drained(now);
+            self.stalls.note_drained(now, self.parser.begun(&self.socket.input) == Begun::Nothing);
+        } else {
+            self.arrivals.note_pushed_back();
         }
-        match is_drained {
-            true => self.arrivals.note_drained(now),
-            false => self.arrivals.note_pushed_back(),
+        if self.is_backed_up || self.starved_since.is_some() {
+            self.stalls.note_backed_up();
         }
         if has_read {
             self.shared.stats.add(Counter::BytesRead, bytes_read);
@@ -376,7 +385,15 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         has_read | (self.is_leaving() && self.pipeline.end_batch())
     }
 
+    /// Notes since when input may have lain in the socket.
+    fn look(&mut self, now: Time) {
+        let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
+        self.arrivals.look(self.pipeline.woken_at(now), now, unread);
+        self.stalls.look(self.arrivals.earliest_here());
+    }
+
     fn note_read(&mut self, bytes: usize, now: Time) {
+        self.stalls.note_read(bytes, now, || [self.socket.unread_bytes(), Client::HELD_BYTES_MAX]);
         self.pipeline.note_read(bytes, now);
         self.arrivals.note_read(bytes);
         if let Stage::Parting(parting) = &mut self.stage {
@@ -512,16 +529,13 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
-    /// Says when a write came, if it may have lain unread. It then overtakes no write that has come
-    /// since, and may give way to those.
+    /// Says when a write came, if it may have lain unread. One that nobody awaits counts from now
+    /// at the latest, since the gateway may be paused before the store has it.
     fn date(&mut self, request: &Request, now: Time) {
-        let intake = &mut self.socket.intake;
-        if !(request.is_unheeded() && request.command.is_write()) {
-            intake.drop_dates();
-        }
-        let earliest = self.arrivals.earliest().min(intake.came_by().unwrap_or(now));
-        if request.command.is_write() && now - earliest > PROMPT_TIME {
-            self.pipeline.date_from(earliest, intake.counts_from(), now);
+        let since = self.stalls.since().unwrap_or(now);
+        let earliest = Some(self.arrivals.earliest()).filter(|&it| now - it > PROMPT_TIME);
+        if request.command.is_write() && (request.is_unheeded() || earliest.is_some()) {
+            self.pipeline.date_from(earliest.unwrap_or(now), Some(since), now);
         }
     }
 
@@ -529,13 +543,23 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn time_flush(&mut self, delay: Duration) {
         if delay.is_zero() {
             // Its client has gone on while it lay in the socket, and others may have stored.
-            let from = self.socket.last_arrival();
-            let doubt = self.arrivals.doubt(from, self.socket.segments_received());
-            self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
+            self.pipeline.count_times_from(self.arrival());
         } else if !self.parser.has_met_date() {
+            let arrival = self.stalls.since().map(|_| self.arrival());
             // The gateway may have been paused since it last looked at the clock.
-            self.pipeline.count_times_from(Timing::of_durations(clock::now()));
+            let from = clock::now();
+            let unread =
+                arrival.map_or(Duration::ZERO, |it| from - it.from + it.doubt.max(it.unread));
+            self.pipeline.count_times_from(Timing { unread, ..Timing::of_durations(from) });
         }
+    }
+
+    /// By when the last read had come, and how much sooner it can have come or been sent.
+    fn arrival(&self) -> Timing<Time> {
+        let from = self.socket.last_arrival();
+        let doubt = self.arrivals.doubt(from, self.socket.segments_received());
+        let stalled = self.stalls.since().filter(|_| !doubt.is_zero()).map(|since| from - since);
+        Timing { doubt, unread: stalled.unwrap_or_default(), ..Timing::of_durations(from) }
     }
 
     fn take_whole(&mut self, request: Request, now: Time) {
@@ -554,6 +578,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
+        self.may_be_dalli |= request.command == Command::Version;
+        if !self.is_unfenced {
+            self.pipeline.close_if_write_has_failed();
+        }
         let is_get = matches!(request.command, Command::Get { touch: None, .. });
         self.ends_with_get = is_get && is_classic && !self.pipeline.is_cut();
         if !self.is_unfenced {

@@ -13,7 +13,6 @@ mod calls;
 mod clock;
 mod connection;
 mod door;
-mod intake;
 mod look;
 mod memory;
 mod monitor;
@@ -29,6 +28,7 @@ mod seats;
 mod shortcut;
 mod silence;
 mod socket;
+mod stalls;
 mod stats;
 mod step;
 mod store;
@@ -219,8 +219,16 @@ impl Gateway {
             failed_reads,
             ..Shared::new(limits, session.sibling())
         };
-        let shared = Arc::new(shared);
+        // All connections write as one client, so that the store keeps their writes to a key in order.
+        let (shared, session) = (Arc::new(shared), session.shared_sibling());
         Self { monitor: Monitor::new(&shared), shared, session }
+    }
+
+    /// Hears from each shard, or tries to for a second. Call it before clients can connect: a late
+    /// `noreply` write fails in a shard that its gateway had not yet heard from.
+    pub async fn prepare(&self) {
+        let reading = refresh::read_all(&self.session, refresh::INTERVAL, self.shared.timeout);
+        let _ = tokio::time::timeout(refresh::INTERVAL, reading).await;
     }
 
     /// A view of it, for as long as it serves.
@@ -267,7 +275,7 @@ async fn run(
     let mut chores = JoinSet::new();
     chores.spawn(Arc::clone(&shared.pulse).keep_beating());
     chores.spawn(monitor.keep_probing(session.sibling()));
-    chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, shared.timeout));
+    chores.spawn(refresh::keep_reading(session.clone(), refresh::INTERVAL, shared.timeout));
     let stop = async {
         stop.await;
         let before = (shared.background.dropped(), shared.cut_short.load(Relaxed));
@@ -275,8 +283,7 @@ async fn run(
         before
     };
     let failure = async { panic!("a chore of the gateway ended: {:?}", chores.join_next().await) };
-    // All connections write as one client, so that the store keeps their writes to a key in order.
-    let mut door = Door::new(session.shared_sibling(), &shared, &mut seats);
+    let mut door = Door::new(session, &shared, &mut seats);
     let (dropped_before, cut_short_before) = door.keep_open(&listener, stop.or(failure)).await;
     door.close(listener).await;
 
