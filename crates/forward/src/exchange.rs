@@ -1,22 +1,22 @@
-//! One call on one connection, and what is known of it if it fails.
+//! One unary call on one connection, and the checks of a response.
 
 use std::future::poll_fn;
-use std::net::SocketAddr;
 use std::pin::pin;
 
 use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
 use bytes::{Bytes, BytesMut};
-use h2::client::{ResponseFuture, SendRequest};
-use h2::{Reason, RecvStream, SendStream};
+use h2::RecvStream;
 use http::header::{CONTENT_TYPE, TE};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::Body;
-use oncue::{MESSAGE_BYTES_MAX, TIMEOUT_MAX, Time};
-use oncue_tonic::WholeBody;
-use tokio::net::TcpStream;
+use oncue::{MESSAGE_BYTES_MAX, Time};
+use oncue_tonic::{IsUnended, WholeBody};
 use tokio::time::timeout;
 use tonic::{Code, Status};
+
+use crate::connection::Connection;
+use crate::ending::Fault;
 
 /// These describe one hop. HTTP/2 forbids most, and a server may close its connection for them.
 const HOP_FIELDS: [&str; 7] = [
@@ -28,59 +28,18 @@ const HOP_FIELDS: [&str; 7] = [
     "transfer-encoding",
     "upgrade",
 ];
-/// A whole response fits a stream's window, and many fit the connection's.
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-const METADATA_BYTES_MAX: u32 = 1 << 20;
 /// gRPC's usual limit, less the fields that are added later. HTTP/2 counts each field as longer.
 const ORDINARY_METADATA_BYTES: usize = (8 << 10) - 512;
 const FIELD_BYTES: usize = 32;
-
-/// Why a call has no response.
-#[derive(Debug)]
-pub(crate) enum Fault {
-    /// The connection takes no more calls, and this one has certainly not run.
-    NotTaken,
-    /// The connection broke, in the way that this says.
-    Lost(String),
-    /// The server did what this says, which is not an answer in gRPC.
-    Garbled(String),
-    Late,
-    TooLarge,
-}
-
-impl From<h2::Error> for Fault {
-    fn from(error: h2::Error) -> Self {
-        // h2 gives a server's GOAWAY only to the streams beyond the last that it has taken.
-        if error.is_go_away() && error.is_remote() && error.reason() == Some(Reason::NO_ERROR) {
-            Self::NotTaken
-        } else if error.is_reset() {
-            // Even REFUSED_STREAM proves nothing: gRPC's C core has it stand for UNAVAILABLE.
-            Self::Garbled(format!("ended the call with no status ({error})"))
-        } else {
-            Self::Lost(format!("lost its connection ({error})"))
-        }
-    }
-}
-
-impl Fault {
-    /// The server has begun to answer, so it has taken the call, whatever it says later.
-    pub(crate) fn amid_answer(error: h2::Error) -> Self {
-        match error.into() {
-            Self::NotTaken => {
-                Self::Lost("closed its connection in the middle of its answer".into())
-            }
-            fault => fault,
-        }
-    }
-}
 
 /// A request that can be sent again.
 pub(crate) struct Call {
     path: PathAndQuery,
     headers: HeaderMap,
     body: Bytes,
-    deadline: Time,
+    /// If not, the server is never told that it has, since its method may stream by now.
+    pub(crate) has_ended: bool,
+    pub(crate) deadline: Time,
 }
 
 impl Call {
@@ -96,7 +55,7 @@ impl Call {
         if !headers.contains_key(CONTENT_TYPE) {
             let _ = headers.try_insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
         }
-        Self { path, headers, body, deadline }
+        Self { path, headers, body, has_ended: true, deadline }
     }
 
     /// `request` is from oncue, so its body has come, and in one piece.
@@ -109,7 +68,8 @@ impl Call {
         let frame = poll_fn(|context| body.as_mut().poll_frame(context)).await.transpose()?;
         let body = frame.and_then(|it| it.into_data().ok()).unwrap_or_default();
         let path = head.uri.into_parts().path_and_query.expect("a handler's request has a path");
-        Ok(Self::new(path, head.headers, body, deadline))
+        let has_ended = head.extensions.get::<IsUnended>().is_none();
+        Ok(Self { has_ended, ..Self::new(path, head.headers, body, deadline) })
     }
 
     pub(crate) fn path(&self) -> &str {
@@ -133,7 +93,7 @@ impl Call {
             && self.headers.iter().all(is_readable)
     }
 
-    fn head(&self, authority: &Authority) -> Request<()> {
+    pub(crate) fn head(&self, authority: &Authority) -> Request<()> {
         let uri = Uri::builder().scheme(Scheme::HTTP).authority(authority.clone());
         let mut head = Request::new(());
         *head.uri_mut() =
@@ -152,93 +112,29 @@ impl Call {
     }
 }
 
-type Opened = Result<
-    (Connection, h2::client::Connection<TcpStream>),
-    Box<dyn std::error::Error + Send + Sync>,
->;
-
-/// A connection to one process. It closes once its clones and its calls are gone.
-#[derive(Clone)]
-pub(crate) struct Connection {
-    sender: SendRequest<Bytes>,
-    authority: Authority,
-}
-
-impl Connection {
-    /// Also gives the work that carries its bytes, which ends when it closes.
-    pub(crate) async fn open(address: SocketAddr) -> Opened {
-        Self::open_with(address, STREAM_WINDOW_BYTES).await
-    }
-
-    /// The same, but waits for the server's settings, which come before the answer to a ping.
-    pub(crate) async fn greet(address: SocketAddr, window_bytes: u32) -> Opened {
-        let (connection, mut driver) = Self::open_with(address, window_bytes).await?;
-        let mut pings = driver.ping_pong().expect("nothing else pings");
-        tokio::select! {
-            pong = pings.ping(h2::Ping::opaque()) => pong?,
-            _ = &mut driver => return Err("it has closed the connection".into()),
-        };
-        Ok((connection, driver))
-    }
-
-    /// `window_bytes` is for each call's response.
-    async fn open_with(address: SocketAddr, window_bytes: u32) -> Opened {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        let mut builder = h2::client::Builder::new();
-        builder
-            .initial_window_size(window_bytes)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_header_list_size(METADATA_BYTES_MAX)
-            .enable_push(false)
-            // h2 closes the connection for a late frame on a stream that it remembers, if both
-            // sides have reset that. On one that it has forgotten, the frame is only that stream's
-            // error.
-            .max_concurrent_reset_streams(0)
-            // An answer that crosses its cancellation is such an error, and must not end the rest.
-            .max_local_error_reset_streams(None);
-        let (sender, driver) = builder.handshake(stream).await?;
-        Ok((Self { sender, authority: address.to_string().parse()? }, driver))
-    }
-
-    /// How many calls its server takes at once, as far as that has said.
-    pub(crate) fn streams_max(&self) -> usize {
-        self.sender.current_max_send_streams()
-    }
-
-    /// Sends a call's metadata. `None` if the connection takes no more calls.
-    pub(crate) fn open_stream(&self, call: &Call) -> Option<(ResponseFuture, SendStream<Bytes>)> {
-        self.sender.clone().send_request(call.head(&self.authority), false).ok()
-    }
-
-    /// Dropping this cancels the call at the server.
-    pub(crate) async fn exchange(&self, call: &Call) -> Result<Response<WholeBody>, Fault> {
-        let exchange = async {
-            let (response, mut stream) = self.open_stream(call).ok_or(Fault::NotTaken)?;
-            // If this fails, the response says why. A server may well answer before it has read.
-            let _ = stream.send_data(call.body.clone(), true);
-            let (head, body) = response.await?.into_parts();
-            check(Response::from_parts(head, read(body).await?))
-        };
-        let outcome = timeout(call.deadline - oncue::now(), exchange).await;
-        match outcome {
-            // A server's library ends a call at its deadline even while its program stands still,
-            // so this is no sign of life.
-            Ok(Ok(_) | Err(Fault::Garbled(_))) if oncue::now() >= call.deadline => Err(Fault::Late),
-            outcome => outcome.unwrap_or(Err(Fault::Late)),
-        }
-    }
-}
-
-/// Makes a call on a connection of its own.
-pub(crate) async fn exchange_alone(
-    address: SocketAddr,
+/// Dropping this cancels the call at the server.
+pub(crate) async fn exchange(
+    connection: &Connection,
     call: &Call,
 ) -> Result<Response<WholeBody>, Fault> {
-    let opened = timeout(call.deadline - oncue::now(), Connection::open(address)).await;
-    let Ok(Ok((connection, driver))) = opened else { return Err(Fault::NotTaken) };
-    tokio::spawn(timeout(TIMEOUT_MAX, driver));
-    connection.exchange(call).await
+    let exchange = async {
+        let (response, mut stream) = connection.begin(call)?;
+        // If this fails, the response says why. A server may well answer before it has read.
+        let _ = stream.send_data(call.body.clone(), call.has_ended);
+        let (head, body) = check_head(response.await?)?.into_parts();
+        check(Response::from_parts(head, read(body).await?))
+    };
+    let outcome = timeout(call.deadline - oncue::now(), exchange).await;
+    match outcome {
+        // A server's library ends a call at its deadline even while its program stands still, so
+        // this is no sign of life.
+        Ok(Ok(_) | Err(Fault::Refused | Fault::Reset(_) | Fault::Garbled(_)))
+            if oncue::now() >= call.deadline =>
+        {
+            Err(Fault::Late)
+        }
+        outcome => outcome.unwrap_or(Err(Fault::Late)),
+    }
 }
 
 async fn read(mut stream: RecvStream) -> Result<WholeBody, Fault> {
@@ -255,11 +151,8 @@ async fn read(mut stream: RecvStream) -> Result<WholeBody, Fault> {
     Ok(WholeBody { data: data.freeze(), trailers })
 }
 
-/// A response's status, which is among its headers if it has nothing else.
-pub(crate) fn status_of(response: &Response<WholeBody>) -> Option<Code> {
-    let fields = [response.headers(), &response.body().trailers];
-    let status = fields.into_iter().find_map(|it| it.get(Status::GRPC_STATUS))?;
-    Some(Code::from_bytes(status.as_bytes()))
+pub(crate) fn code_of(response: &Response<WholeBody>) -> Option<Code> {
+    oncue_tonic::code_in(response.headers(), &response.body().trailers)
 }
 
 fn is_base64(text: &[u8]) -> bool {
@@ -270,31 +163,37 @@ fn is_base64(text: &[u8]) -> bool {
 pub(crate) fn check_details(fields: &HeaderMap) -> Result<(), Fault> {
     match fields.get(Status::GRPC_STATUS_DETAILS).is_none_or(|it| is_base64(it.as_bytes())) {
         true => Ok(()),
-        false => Err(Fault::Garbled("answered with status details that are not base64".into())),
+        false => Err(Fault::Garbled("answered with status details that are not base64")),
+    }
+}
+
+pub(crate) fn check_head(response: Response<RecvStream>) -> Result<Response<RecvStream>, Fault> {
+    check_details(response.headers())?;
+    let has_status = response.headers().contains_key(Status::GRPC_STATUS);
+    match has_status || response.status() == StatusCode::OK {
+        true => Ok(response),
+        false => Err(Fault::Http(response.status())),
     }
 }
 
 /// Some clients take a response with no status, or with a part of a message, for a success.
 fn check(response: Response<WholeBody>) -> Result<Response<WholeBody>, Fault> {
-    [response.headers(), &response.body().trailers].into_iter().try_for_each(check_details)?;
-    let what = match (status_of(&response), response.status()) {
-        (None, StatusCode::OK) => "answered with no gRPC status".into(),
-        (None, http) => format!("answered with HTTP status {http}, and no gRPC status"),
-        (Some(Code::Ok), _) if !response.body().is_one_message() => {
-            "did not answer with one whole message, as a unary method does".into()
+    check_details(&response.body().trailers)?;
+    Err(Fault::Garbled(match code_of(&response) {
+        None => "answered with no gRPC status",
+        Some(Code::Ok) if !response.body().is_one_message() => {
+            "did not answer with one whole message, as a unary method does"
         }
         _ => return Ok(response),
-    };
-    Err(Fault::Garbled(what))
+    }))
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
-    use futures_util::FutureExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -318,30 +217,27 @@ mod tests {
             Call::new(PathAndQuery::from_static("/a/b"), HeaderMap::new(), body.into(), deadline)
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (connection, driver) = Connection::open(listener.local_addr().unwrap()).await.unwrap();
-        let (mut server, mut driver) = (listener.accept().await.unwrap().0, pin!(driver));
+        let address = listener.local_addr().unwrap();
+        let socket = TcpStream::connect(address).await.unwrap();
+        let (connection, _) = Connection::over(socket, address).await.unwrap();
+        let mut server = listener.accept().await.unwrap().0;
         let (first, second) = (call("first"), call("second"));
-        let mut late = Box::pin(connection.exchange(&first));
+        let mut late = Box::pin(exchange(&connection, &first));
         tokio::select! {
             _ = &mut late => unreachable!(),
-            _ = &mut driver => unreachable!(),
             () = read_until(&mut server, b"first") => {}
         }
         server.write_all(&[frame(4, 0, 0, b""), frame(3, 0, 1, &[0; 4])].concat()).await.unwrap();
-        // The connection reads the server's reset before it has sent its own.
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        // The connection reads the server's reset before it has sent its own: the runtime learns
+        // that the socket is readable, and runs this task before the connection's.
+        tokio::task::yield_now().await;
         drop(late);
-        assert!(driver.as_mut().now_or_never().is_none());
 
         let answer = async {
             read_until(&mut server, b"second").await;
             server.write_all(&[status(1), status(3)].concat()).await.unwrap();
         };
-        tokio::select! {
-            ended = &mut driver => panic!("the connection ended: {ended:?}"),
-            (outcome, ()) = async { tokio::join!(connection.exchange(&second), answer) } => {
-                assert_eq!(status_of(&outcome.unwrap()), Some(Code::DeadlineExceeded));
-            }
-        }
+        let (outcome, ()) = tokio::join!(exchange(&connection, &second), answer);
+        assert_eq!(code_of(&outcome.unwrap()), Some(Code::DeadlineExceeded));
     }
 }

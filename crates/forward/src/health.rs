@@ -12,23 +12,21 @@ use http::HeaderMap;
 use http::uri::PathAndQuery;
 use oncue::TIMEOUT_MAX;
 use prost::Message;
-use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tonic::Code;
 
-use crate::exchange::{Call, Connection, Fault, status_of};
+use crate::connection::Connection;
+use crate::ending::Fault;
+use crate::exchange::{Call, code_of, exchange};
 use crate::pool::{Health, Pool};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const CONNECT_EVERY: Duration = Duration::from_millis(100);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A process that answers neither its check nor a call for this long has paused.
 const PAUSED_AFTER: Duration = Duration::from_millis(500);
 
 const CHECK: &str = "/grpc.health.v1.Health/Check";
 const SERVING: i32 = 1;
-/// A flag for compression, and the message's length.
-const PREFIX_BYTES: usize = 5;
 
 #[derive(Message)]
 struct CheckRequest {
@@ -47,9 +45,7 @@ pub(crate) async fn keep(pool: Arc<Pool>, index: usize) {
     let mut keeper = Keeper { pool, index, complaint: None };
     loop {
         // Servers retire old connections, so only one that has never worked shows a fault.
-        let outcome = keeper.use_one_connection().await;
-        keeper.pool.disconnect(index);
-        if let Err(problem) = outcome {
+        if let Err(problem) = keeper.use_one_connection().await {
             keeper.report(Err(problem));
             sleep(CONNECT_EVERY).await;
         }
@@ -66,38 +62,24 @@ struct Keeper {
 impl Keeper {
     /// Returns once it is of no more use. Fails if the process is down.
     async fn use_one_connection(&mut self) -> Result<(), String> {
-        let opened = timeout(CONNECT_TIMEOUT, Connection::open(self.pool.addresses[self.index]));
-        let opened = opened.await.unwrap_or_else(|late| Err(late.into()));
-        let (connection, driver) =
-            opened.map_err(|error| format!("takes no connection ({error})"))?;
-        // It outlives this, for the calls that a server finishes after it has said that it is
-        // leaving.
-        let (_in_use, retired) = oneshot::channel::<()>();
-        let mut driver = tokio::spawn(async {
-            tokio::select! {
-                _ = driver => {}
-                () = async { _ = retired.await; sleep(TIMEOUT_MAX).await } => {}
-            }
-        });
-        self.pool.connect(self.index, connection.clone());
+        let opened = self.pool.lines[self.index].connect().await;
+        let connection =
+            opened.map_err(|error| format!("takes no connection in gRPC without TLS ({error})"))?;
         let (opened_at, mut has_answered) = (oncue::now(), false);
         loop {
             match self.check(&connection).await {
                 Ok(verdict) => self.report(verdict),
                 Err(Fault::NotTaken | Fault::Lost(_)) if has_answered => break,
-                Err(fault) => return Err(describe(fault)),
+                Err(fault) => {
+                    return Err(format!("{} at its health check", fault.ending(true).what));
+                }
             }
             has_answered = true;
             tokio::select! {
-                _ = &mut driver => break,
                 () = self.pool.doubts[self.index].notified() => {}
                 () = sleep(CHECK_EVERY) => {}
             }
-            if !self.pool.is_connected(self.index) {
-                break;
-            }
         }
-        self.pool.disconnect(self.index);
         // A server that closes each connection at once must not make this spin.
         sleep(CONNECT_EVERY.saturating_sub(oncue::now() - opened_at)).await;
         Ok(())
@@ -117,16 +99,13 @@ impl Keeper {
             never = self.watch_for_pause() => match never {},
             never = self.watch_for_freeze() => match never {},
         };
-        Ok(match code {
-            Code::Ok if status == Some(SERVING) => Ok(()),
-            Code::Ok => Err("says that it is not serving".into()),
-            // It has no such check, keeps it from us or is only busy, and yet it has answered.
-            Code::Unimplemented
-            | Code::NotFound
-            | Code::Unauthenticated
-            | Code::PermissionDenied
-            | Code::ResourceExhausted => Ok(()),
-            code => Err(format!("fails its health check with {code:?}")),
+        Ok(match (code, status) {
+            (Code::Ok, Some(status)) if status != SERVING => {
+                Err("says that it is not serving".into())
+            }
+            (Code::Unavailable, _) => Err(format!("fails its health check with {code:?}")),
+            // It may have no such check, keep it from us or be busy, and yet it has answered.
+            _ => Ok(()),
         })
     }
 
@@ -146,7 +125,7 @@ impl Keeper {
         let (service, address) = (self.pool.name, self.pool.addresses[self.index]);
         loop {
             sleep(PAUSED_AFTER).await;
-            if self.pool.lines[self.index].cut_if_frozen(address).await {
+            if self.pool.lines[self.index].cut_if_frozen().await {
                 tracing::warn!(service, %address, "the server has frozen, so its streams are ended; see its log");
             }
         }
@@ -156,6 +135,7 @@ impl Keeper {
         let (service, address) = (self.pool.name, self.pool.addresses[self.index]);
         let health = if verdict.is_ok() { Health::Serving } else { Health::Down };
         let before = self.pool.set_health(self.index, health);
+        self.pool.lines[self.index].close_idle(verdict.is_err());
         match &verdict {
             Ok(()) if matches!(before, Health::Down | Health::Paused) => {
                 tracing::info!(service, %address, "the server is serving");
@@ -176,19 +156,14 @@ async fn ask(connection: &Connection, service: &str) -> Result<(Code, Option<i32
     body.put_u32(request.encoded_len() as u32);
     body.extend(request.encode_to_vec());
     let (path, deadline) = (PathAndQuery::from_static(CHECK), oncue::now() + TIMEOUT_MAX);
-    let response =
-        connection.exchange(&Call::new(path, HeaderMap::new(), body.into(), deadline)).await?;
-    let message =
-        response.body().data.get(PREFIX_BYTES..).and_then(|it| CheckResponse::decode(it).ok());
-    Ok((status_of(&response).unwrap_or(Code::Unknown), message.map(|it| it.status)))
-}
-
-fn describe(fault: Fault) -> String {
-    match fault {
-        Fault::NotTaken => "is shutting down".into(),
-        Fault::Lost(what) => format!("{what} before it answered in gRPC without TLS"),
-        Fault::Garbled(what) => format!("{what} at its health check"),
-        Fault::Late => "has not answered its health check for a minute".into(),
-        Fault::TooLarge => "answers its health check with megabytes".into(),
-    }
+    let call = Call::new(path, HeaderMap::new(), body.into(), deadline);
+    let response = match exchange(connection, &call).await {
+        Ok(response) => response,
+        Err(fault @ (Fault::NotTaken | Fault::Lost(_) | Fault::Late)) => return Err(fault),
+        Err(fault @ Fault::Http(_)) => return Ok((fault.ending(true).code, None)),
+        Err(_) => return Ok((Code::Unknown, None)),
+    };
+    let message = response.body().message(response.headers()).ok();
+    let message = message.and_then(|it| CheckResponse::decode(it).ok());
+    Ok((code_of(&response).unwrap_or(Code::Unknown), message.map(|it| it.status)))
 }

@@ -6,12 +6,18 @@
 //! | module | its job |
 //! |---|---|
 //! | `pool` | which process gets a call, and how many slots there are |
-//! | `health` | keeping a connection to one process, and checking its health |
-//! | `exchange` | one call on one connection, and whether it may have run |
-//! | `relay` | one streaming call, which takes no slot, and the connections that those share |
+//! | `lines` | which of a process's connections a call gets |
+//! | `connection` | one such connection |
+//! | `health` | checking one process's health |
+//! | `exchange` | one unary call |
+//! | `relay` | one streaming call, which takes no slot |
+//! | `ending` | the status of a call that fails, and whether it may have run |
 
+mod connection;
+mod ending;
 mod exchange;
 mod health;
+mod lines;
 mod pool;
 mod relay;
 #[cfg(test)]
@@ -25,11 +31,16 @@ use http::{Request, Response};
 use oncue::{Context, Error, Service, Time};
 use oncue_tonic::{IsStream, Schema, Server, WholeBody};
 use tokio::sync::watch;
+use tonic::Status;
 use tonic::body::Body;
-use tonic::{Code, Status};
 
-use self::exchange::{Call, Fault, status_of};
+use self::ending::Fault;
+use self::exchange::Call;
 use self::pool::Pool;
+use self::relay::{Relay, Upload};
+
+/// A call may be sent once for each process, and once more, since a fault may be one connection's.
+const SPARE_TRIES: usize = 1;
 
 /// A gRPC service, and the processes that serve it. Clones share their connections.
 #[derive(Clone)]
@@ -108,61 +119,40 @@ impl Forwarder {
         let (head, body) = request.into_parts();
         let path = head.uri.into_parts().path_and_query.expect("a handler's request has a path");
         let call = Call::new(path, head.headers, <_>::default(), deadline);
-        // The first try may only find that a line has closed.
-        for index in self.pool.takers_of_streams().into_iter().flat_map(|it| [it, it]) {
-            let (name, address) = (self.name(), self.pool.addresses[index]);
-            let Some(relay) = self.pool.lines[index].open(address, &call).await else { continue };
-            let status_of = move |fault| match fault {
-                _ if oncue::now() >= deadline => Status::deadline_exceeded("the stream is late"),
-                Fault::Lost(what) if is_read => {
-                    Status::unavailable(format!("{name} at {address} {what}"))
-                }
-                Fault::Lost(what) | Fault::Garbled(what) => Status::internal(format!(
-                    "{name} at {address} {what}; the stream may have run. See that server's log"
-                )),
-                Fault::NotTaken => oncue_tonic::busy(),
-                Fault::Late | Fault::TooLarge => unreachable!("a relay has neither limit"),
+        let (takers, mut upload) = (self.pool.takers_of_streams(), Upload::new(body));
+        for &index in takers.iter().cycle().take(takers.len() + SPARE_TRIES) {
+            let server = self.server(index);
+            let ending_of = move |fault: Fault| {
+                if oncue::now() >= deadline { Fault::Late } else { fault }.ending(is_read)
             };
-            return relay.run(body, status_of).await;
+            let ending = match Relay::open(&self.pool.lines[index], &call, &mut upload).await {
+                Ok(relay) => return Ok(relay.run(upload, move |it| ending_of(it).status(&server))),
+                Err(fault) => ending_of(fault),
+            };
+            if !ending.may_repeat {
+                return Err(ending.status(server));
+            } else if !upload.rewind() {
+                // A write has not run here, and only this may tell its caller so.
+                return Err(if is_read { ending.status(server) } else { oncue_tonic::busy() });
+            }
         }
         Err(oncue_tonic::busy())
     }
 
     async fn call(&self, call: Call, is_read: bool) -> Result<Response<WholeBody>, Status> {
-        // Each pass but the last finds one connection to be of no more use.
-        for _ in 0..self.pool.len() {
-            let Some(lease) = self.pool.lease() else { break };
-            let (name, address) = (self.name(), lease.address());
-            let doubt = if is_read { "" } else { "; the call may have run" };
-            match lease.exchange(&call).await {
-                // Clients retry that code, and the server does not say whether it had begun.
-                Ok(response) if !is_read && status_of(&response) == Some(Code::Unavailable) => {
-                    let fields = [response.headers(), &response.body().trailers];
-                    let status = fields.into_iter().find_map(Status::from_header_map);
-                    let words = status.as_ref().map_or("", Status::message);
-                    let text = format!("{name} at {address} answered UNAVAILABLE ({words}){doubt}");
-                    return Err(Status::internal(text));
-                }
+        let mut tried = Vec::new();
+        while tried.len() < self.pool.len() + SPARE_TRIES && oncue::now() < call.deadline {
+            let Some(lease) = self.pool.lease(&tried) else { break };
+            match lease.exchange(&call).await.map_err(|fault| fault.ending(is_read)) {
                 Ok(response) => return Ok(response),
-                Err(Fault::NotTaken) => {}
-                Err(Fault::Lost(_)) if is_read => {}
-                Err(Fault::Late) => {
-                    let text = format!("{name} at {address} did not answer in time{doubt}");
-                    return Err(Status::deadline_exceeded(text));
-                }
-                Err(Fault::TooLarge) => {
-                    return Err(Status::resource_exhausted(format!(
-                        "the call has run, but {name} at {address} answered with over {} bytes; \
-                         send that in parts",
-                        oncue::MESSAGE_BYTES_MAX
-                    )));
-                }
-                Err(Fault::Lost(what) | Fault::Garbled(what)) => {
-                    let text = format!("{name} at {address} {what}{doubt}. See that server's log");
-                    return Err(Status::internal(text));
-                }
+                Err(ending) if ending.may_repeat => tried.push(lease.index),
+                Err(ending) => return Err(ending.status(self.server(lease.index))),
             }
         }
         Err(oncue_tonic::busy())
+    }
+
+    fn server(&self, index: usize) -> String {
+        format!("{} at {}", self.name(), self.pool.addresses[index])
     }
 }

@@ -9,17 +9,19 @@ use oncue::{Slots, Time};
 use oncue_tonic::WholeBody;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
-use crate::exchange::{Call, Connection, Fault, exchange_alone};
-use crate::relay::Lines;
+use crate::ending::Fault;
+use crate::exchange::{Call, exchange};
+use crate::lines::{Kind, Lines};
 
 /// How a process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Health {
-    /// It has no connection, or has failed its check.
+    /// It takes no connection, or has failed its check.
     Down,
     Serving,
-    /// It has said nothing through the whole of a call, or its connection is being replaced. Calls
+    /// It has said nothing through the whole of a call, or has lost a connection. Calls
     /// wait for its next check.
     InDoubt,
     /// It has long answered neither its check nor any call. Calls go elsewhere.
@@ -28,9 +30,6 @@ pub(crate) enum Health {
 
 struct Process {
     health: Health,
-    connection: Option<Connection>,
-    /// Counts its connections, so that word of an old one does no harm.
-    generation: u64,
     calls: u32,
     /// When a call was last given to it, and when it last answered any.
     chosen_at: Time,
@@ -44,8 +43,8 @@ pub(crate) struct Pool {
     pub(crate) is_up: watch::Sender<bool>,
     /// For each process, word that it should be checked now.
     pub(crate) doubts: Box<[Notify]>,
-    /// For each process, its connections for streams.
-    pub(crate) lines: Box<[Lines]>,
+    /// For each process, its connections.
+    pub(crate) lines: Box<[Arc<Lines>]>,
     slots_each: u32,
     processes: Mutex<Box<[Process]>>,
 }
@@ -54,8 +53,6 @@ impl Pool {
     pub(crate) fn new(name: &'static str, addresses: &[SocketAddr], slots: NonZero<u16>) -> Self {
         let process = |_| Process {
             health: Health::Down,
-            connection: None,
-            generation: 0,
             calls: 0,
             chosen_at: Time::ZERO,
             heard_at: Time::ZERO,
@@ -66,7 +63,7 @@ impl Pool {
             slots: Slots::new(slots.get().into()),
             is_up: watch::Sender::new(false),
             doubts: addresses.iter().map(|_| Notify::new()).collect(),
-            lines: addresses.iter().map(|_| Lines::default()).collect(),
+            lines: addresses.iter().map(|&it| Arc::new(Lines::new(it))).collect(),
             slots_each: slots.get().into(),
             processes: Mutex::new(addresses.iter().map(process).collect()),
         }
@@ -78,14 +75,15 @@ impl Pool {
 
     /// The serving process with the fewest calls. Of several it is the one that was chosen longest
     /// ago, since a process may still be working on a call that was cancelled.
-    pub(crate) fn lease(self: &Arc<Self>) -> Option<Lease> {
+    /// Those that a call has `tried` come last.
+    pub(crate) fn lease(self: &Arc<Self>, tried: &[usize]) -> Option<Lease> {
         let mut processes = self.processes.lock();
         let serving = processes.iter_mut().enumerate().filter(|it| it.1.health == Health::Serving);
-        let (index, process) = serving.min_by_key(|(_, it)| (it.calls, it.chosen_at))?;
-        let (connection, now) = (process.connection.clone()?, oncue::now());
+        let (index, process) =
+            serving.min_by_key(|(index, it)| (tried.contains(index), it.calls, it.chosen_at))?;
+        let now = oncue::now();
         (process.calls, process.chosen_at) = (process.calls + 1, now);
-        let generation = process.generation;
-        Some(Lease { pool: Arc::clone(self), index, connection, generation, began_at: now })
+        Some(Lease { pool: Arc::clone(self), index, began_at: now })
     }
 
     /// The processes that take streams, from the one that has the fewest.
@@ -98,30 +96,9 @@ impl Pool {
         takers
     }
 
-    /// Gives a process a new connection, which has yet to pass a check.
-    pub(crate) fn connect(&self, index: usize, connection: Connection) {
-        self.change(index, |it| {
-            (it.connection, it.generation) = (Some(connection), it.generation + 1)
-        });
-    }
-
-    /// Says that a process's connection takes no more calls.
-    pub(crate) fn disconnect(&self, index: usize) {
-        self.change(index, Process::disconnect);
-    }
-
-    pub(crate) fn is_connected(&self, index: usize) -> bool {
-        self.processes.lock()[index].connection.is_some()
-    }
-
     /// Returns what it was before.
     pub(crate) fn set_health(&self, index: usize, health: Health) -> Health {
-        self.change(index, |it| {
-            let is_possible = it.connection.is_some() || health == Health::Down;
-            let before = it.health;
-            it.health = if is_possible { health } else { before };
-            before
-        })
+        self.change(index, |it| std::mem::replace(&mut it.health, health))
     }
 
     /// Takes a process for paused, unless it has answered a call `since` then, or is down. Returns
@@ -161,46 +138,41 @@ impl Pool {
     }
 }
 
-impl Process {
-    fn disconnect(&mut self) {
-        self.connection = None;
-        if self.health == Health::Serving {
-            self.health = Health::InDoubt;
-        }
-    }
-}
-
-/// One call's place at a process.
+/// One call's slot at a process.
 pub(crate) struct Lease {
     pool: Arc<Pool>,
-    index: usize,
-    connection: Connection,
-    generation: u64,
+    pub(crate) index: usize,
     began_at: Time,
 }
 
 impl Lease {
-    pub(crate) fn address(&self) -> SocketAddr {
-        self.pool.addresses[self.index]
-    }
-
     /// Makes the call, and learns from its end how the process is doing.
     pub(crate) async fn exchange(&self, call: &Call) -> Result<Response<WholeBody>, Fault> {
-        let is_shared = call.is_ordinary();
-        let outcome = match is_shared {
-            true => self.connection.exchange(call).await,
-            false => exchange_alone(self.address(), call).await,
+        let is_ordinary = call.is_ordinary();
+        let outcome = loop {
+            let mut place = self.pool.lines[self.index].take(Kind::Unary, is_ordinary);
+            let outcome = match timeout(call.deadline - oncue::now(), place.connection()).await {
+                Ok(Ok(connection)) => exchange(connection, call).await,
+                _ => Err(Fault::NotTaken),
+            };
+            match &outcome {
+                Ok(_) if call.has_ended => place.note_clean_end(),
+                Err(fault) if place.note_fault(fault) => continue,
+                _ => {}
+            }
+            break outcome;
         };
         let is_in_doubt = self.pool.change(self.index, |process| match &outcome {
-            _ if process.generation != self.generation => false,
-            Err(Fault::NotTaken | Fault::Lost(_)) if is_shared => {
-                process.disconnect();
+            Err(Fault::NotTaken | Fault::Lost(_))
+                if is_ordinary && process.health == Health::Serving =>
+            {
+                process.health = Health::InDoubt;
                 true
             }
             Err(Fault::NotTaken | Fault::Lost(_) | Fault::Late) => false,
             _ => {
                 process.heard_at = oncue::now();
-                if process.health != Health::Down && process.connection.is_some() {
+                if process.health != Health::Down {
                     process.health = Health::Serving;
                 }
                 false

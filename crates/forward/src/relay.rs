@@ -1,177 +1,150 @@
-//! One stream at a process, and the connections that streams share.
-//!
-//! They have connections apart from the unary calls'. Streams that last, or are not read, would
-//! otherwise use up a connection's places and its window.
+//! One streaming call at a process.
 
-use std::future::poll_fn;
-use std::net::SocketAddr;
-use std::pin::{Pin, pin};
+use std::future::{pending, poll_fn};
+use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
-use h2::client::ResponseFuture;
 use h2::{Reason, RecvStream, SendStream};
 use http::{HeaderMap, Response};
 use http_body::{Body, Frame};
-use parking_lot::Mutex;
-use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 use tonic::Status;
 
-use crate::exchange::{Call, Connection, Fault, check_details};
+use crate::ending::Fault;
+use crate::exchange::{Call, check_details, check_head};
+use crate::lines::{Kind, Lines, Place};
 
-/// What a stream that nobody reads may hold in this host.
-const WINDOW_BYTES: u32 = 256 << 10;
-/// HTTP/2 advises servers to take at least this many on a connection.
-const STREAMS_A_LINE_MAX: usize = 100;
-/// As long as any stream waits for its other side.
-const FROZEN_AFTER: Duration = Duration::from_secs(5);
+/// A stream that has sent more than this is not sent again.
+const KEPT_BYTES_MAX: usize = 64 << 10;
 
-/// A connection for streams. Each of them holds a reference.
-#[derive(Default)]
-struct Line {
-    connection: OnceCell<Option<Connection>>,
-    takes_no_more: Arc<AtomicBool>,
+/// A stream's request. It loses nothing if its sending is dropped.
+pub(crate) struct Upload {
+    /// `None` once it has ended.
+    body: Option<tonic::body::Body>,
+    unsent: Bytes,
+    /// All that has come of it, while it can be sent again.
+    kept: Option<Vec<u8>>,
+    is_sent: bool,
+    has_failed: bool,
 }
 
-impl Line {
-    fn places(&self) -> usize {
-        let connection = self.connection.get().and_then(Option::as_ref);
-        connection.map_or(usize::MAX, Connection::streams_max).clamp(1, STREAMS_A_LINE_MAX)
+impl Upload {
+    pub(crate) fn new(body: tonic::body::Body) -> Self {
+        Self {
+            body: Some(body),
+            unsent: Bytes::new(),
+            kept: Some(Vec::new()),
+            is_sent: false,
+            has_failed: false,
+        }
     }
 
-    /// The streams that have it or wait for it. The list of lines has a reference too.
-    fn streams(self: &Arc<Self>) -> usize {
-        Arc::strong_count(self) - 1
+    /// Goes back to its start, if it can.
+    pub(crate) fn rewind(&mut self) -> bool {
+        let Some(kept) = &self.kept else { return false };
+        (self.unsent, self.is_sent) = (Bytes::copy_from_slice(kept), false);
+        true
     }
 
-    /// Returns once the server has said how many streams it takes, since it resets any beyond that.
-    async fn connect(&self, address: SocketAddr, cuts: &watch::Sender<()>) -> Option<Connection> {
-        let (mut cut, takes_no_more) = (cuts.subscribe(), Arc::clone(&self.takes_no_more));
-        let (connection, driver) = tokio::select! {
-            greeted = Connection::greet(address, WINDOW_BYTES) => greeted.ok()?,
-            _ = cut.changed() => return None,
-        };
-        tokio::spawn(async move {
-            tokio::select! {
-                _ = driver => {}
-                Ok(()) = cut.changed() => {}
-            }
-            takes_no_more.store(true, Relaxed);
-        });
-        Some(connection)
-    }
-}
-
-/// One process's lines.
-#[derive(Default)]
-pub(crate) struct Lines {
-    shared: Mutex<Vec<Arc<Line>>>,
-    /// Each connection listens, also one that a stream has to itself.
-    cuts: watch::Sender<()>,
-}
-
-impl Lines {
-    pub(crate) fn streams(&self) -> usize {
-        self.shared.lock().iter().map(Line::streams).sum()
-    }
-
-    /// Sends a call's metadata. If this fails, the call has not run.
-    pub(crate) async fn open(&self, address: SocketAddr, call: &Call) -> Option<Relay> {
-        loop {
-            let line = if call.is_ordinary() { self.choose() } else { Arc::default() };
-            let connection =
-                line.connection.get_or_init(|| line.connect(address, &self.cuts)).await;
-            // More may have chosen it than its server has turned out to take.
-            if line.streams() <= line.places() {
-                let opened = connection.as_ref().and_then(|it| it.open_stream(call));
-                line.takes_no_more.fetch_or(opened.is_none(), Relaxed);
-                return opened.map(|(response, request)| Relay { response, request, line });
+    /// Passes it on as the process takes it. If that stops reading, its response says why.
+    async fn send(&mut self, stream: &mut SendStream<Bytes>) {
+        while !self.is_sent && !self.has_failed {
+            if !self.unsent.is_empty() {
+                stream.reserve_capacity(self.unsent.len());
+                let room = poll_fn(|context| match stream.capacity() {
+                    0 => stream.poll_capacity(context),
+                    room => Poll::Ready(Some(Ok(room))),
+                });
+                let Some(Ok(room)) = room.await else { return };
+                let _ = stream.send_data(self.unsent.split_to(room.min(self.unsent.len())), false);
+            } else if let Some(body) = &mut self.body {
+                match poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
+                    Some(Ok(frame)) => self.take(frame.into_data().unwrap_or_default()),
+                    // Never an end, which the server would take for that of a whole upload.
+                    Some(Err(_)) => {
+                        stream.send_reset(Reason::CANCEL);
+                        (self.kept, self.has_failed) = (None, true);
+                    }
+                    None => self.body = None,
+                }
+            } else {
+                let _ = stream.send_data(Bytes::new(), true);
+                self.is_sent = true;
             }
         }
     }
 
-    /// Ends all streams, unless the process greets a new connection in time. Its library does that
-    /// however busy its handlers are. Pings on the lines would have many servers close those.
-    pub(crate) async fn cut_if_frozen(&self, address: SocketAddr) -> bool {
-        !self.cuts.is_closed()
-            && timeout(FROZEN_AFTER, Connection::greet(address, WINDOW_BYTES)).await.is_err()
-            && self.cuts.send(()).is_ok()
-    }
-
-    /// One that has room. The others close once they are idle.
-    fn choose(&self) -> Arc<Line> {
-        let mut lines = self.shared.lock();
-        lines.retain(|line| !line.takes_no_more.load(Relaxed));
-        let chosen =
-            lines.iter().find(|it| it.streams() < it.places()).cloned().unwrap_or_else(|| {
-                lines.push(Arc::default());
-                Arc::clone(&lines[lines.len() - 1])
-            });
-        lines.retain(|line| line.streams() > 0);
-        chosen
+    fn take(&mut self, data: Bytes) {
+        self.kept.take_if(|it| it.len() + data.len() > KEPT_BYTES_MAX);
+        if let Some(kept) = &mut self.kept {
+            kept.extend_from_slice(&data);
+        }
+        self.unsent = data;
     }
 }
 
-/// A stream that a process has been offered.
+/// A stream that a process has begun to answer. Dropping it cancels the stream.
 pub(crate) struct Relay {
-    response: ResponseFuture,
+    response: Response<RecvStream>,
     request: SendStream<Bytes>,
-    line: Arc<Line>,
+    place: Place,
 }
 
 impl Relay {
-    /// Passes `body` on as the process takes it, and waits for the response's headers. Dropping
-    /// this or its result cancels the stream.
-    pub(crate) async fn run(
-        self,
-        body: tonic::body::Body,
-        status_of: impl Fn(Fault) -> Status + Send + 'static,
-    ) -> Result<Response<tonic::body::Body>, Status> {
-        let Self { response, mut request, line } = self;
-        let mut upload = JoinSet::new();
-        upload.spawn(async move {
-            // Never an end, which the server would take for that of a whole upload.
-            if send_all(body, &mut request).await.is_err() {
-                request.send_reset(Reason::CANCEL);
+    /// Sends the call, and waits for the response's headers.
+    pub(crate) async fn open(
+        lines: &Arc<Lines>,
+        call: &Call,
+        upload: &mut Upload,
+    ) -> Result<Self, Fault> {
+        loop {
+            let mut place = lines.take(Kind::Stream, call.is_ordinary());
+            let opened = async {
+                let (response, mut request) = place.connection().await?.begin(call)?;
+                let response = tokio::select! {
+                    biased;
+                    response = response => response?,
+                    never = async { upload.send(&mut request).await; pending().await } => never,
+                };
+                Ok((check_head(response)?, request))
+            };
+            match opened.await {
+                Ok((response, request)) => return Ok(Self { response, request, place }),
+                Err(fault) if place.note_fault(&fault) && upload.rewind() => {}
+                Err(fault) => return Err(fault),
             }
-        });
-        let (head, stream) = response.await.map_err(|it| status_of(it.into()))?.into_parts();
-        check_details(&head.headers).map_err(&status_of)?;
-        let body = Relayed { stream, status_of: Box::new(status_of), _held: (upload, line) };
-        Ok(Response::from_parts(head, tonic::body::Body::new(body)))
-    }
-}
-
-/// It fails only if `body` does. If the server stops reading, its response says why.
-async fn send_all(body: tonic::body::Body, stream: &mut SendStream<Bytes>) -> Result<(), Status> {
-    let mut body = pin!(body);
-    while let Some(frame) = poll_fn(|context| body.as_mut().poll_frame(context)).await {
-        let mut data = frame?.into_data().unwrap_or_default();
-        while !data.is_empty() {
-            stream.reserve_capacity(data.len());
-            let room = poll_fn(|context| match stream.capacity() {
-                0 => stream.poll_capacity(context),
-                room => Poll::Ready(Some(Ok(room))),
-            });
-            let Some(Ok(room)) = room.await else { return Ok(()) };
-            let _ = stream.send_data(data.split_to(room.min(data.len())), false);
         }
     }
-    let _ = stream.send_data(Bytes::new(), true);
-    Ok(())
+
+    /// Passes the rest on, both ways.
+    pub(crate) fn run(
+        self,
+        mut upload: Upload,
+        status_of: impl Fn(Fault) -> Status + Send + 'static,
+    ) -> Response<tonic::body::Body> {
+        let Self { response, mut request, place } = self;
+        let mut sending = JoinSet::new();
+        if !upload.is_sent {
+            upload.kept = None;
+            sending.spawn(async move {
+                upload.send(&mut request).await;
+                upload.is_sent
+            });
+        }
+        let status_of = Box::new(status_of);
+        response.map(|stream| tonic::body::Body::new(Relayed { stream, status_of, sending, place }))
+    }
 }
 
 /// A response's body. The process may send more only as this is read.
 struct Relayed {
     stream: RecvStream,
     status_of: Box<dyn Fn(Fault) -> Status + Send>,
-    _held: (JoinSet<()>, Arc<Line>),
+    /// Says whether the request was sent to its end. It is empty if that is known.
+    sending: JoinSet<bool>,
+    place: Place,
 }
 
 impl Relayed {
@@ -183,6 +156,9 @@ impl Relayed {
         }
         let trailers = ready!(self.stream.poll_trailers(context)).map_err(Fault::amid_answer)?;
         let trailers: HeaderMap = trailers.unwrap_or_default();
+        if self.sending.is_empty() || matches!(self.sending.try_join_next(), Some(Ok(true))) {
+            self.place.note_clean_end();
+        }
         Poll::Ready(check_details(&trailers).map(|()| Frame::trailers(trailers)))
     }
 }

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use http_body::Body as _;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
+use tonic::Code;
 
 use super::*;
 

@@ -177,6 +177,10 @@ impl Client {
     ) -> Result<(Request<RequestBody>, Charge), Box<Response<WholeBody>>> {
         self.calls_made.fetch_add(1, Relaxed);
         let mut request = request.map(|it| RequestBody::new(self.backlog.watch(it), &self.waits));
+        // A forwarded server's `:authority` is its own address. A proxy in front knows the name better.
+        if let Some(Ok(name)) = request.uri().authority().map(|it| it.as_str().try_into()) {
+            request.headers_mut().entry("x-forwarded-host").or_insert(name);
+        }
         // As it came, it would keep all that was read with it.
         *request.uri_mut() = Uri::try_from(request.uri().path()).unwrap_or_default();
         match self.admit(&request) {

@@ -166,6 +166,10 @@ impl WholeBody {
     }
 }
 
+pub(crate) fn has_second_message(data: &[u8]) -> bool {
+    first_message_bytes(data).is_some_and(|it| it < data.len())
+}
+
 fn first_message_bytes(data: &[u8]) -> Option<usize> {
     let [_, length @ ..] = *data.first_chunk::<PREFIX_BYTES>()?;
     Some(PREFIX_BYTES.saturating_add(u32::from_be_bytes(length) as usize))

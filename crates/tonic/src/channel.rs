@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use tonic::metadata::MetadataMap;
 use tonic::{Code, Status};
 
-use crate::body::{BoxError, Until};
+use crate::body::{BoxError, Until, has_second_message};
 use crate::envelope::Envelope;
 use crate::page::Started;
 use crate::schema::{Kind, split_path};
@@ -29,6 +29,10 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// How long a call of a method that may stream is given to end after its first message.
 const END_WAIT_MAX: Duration = Duration::from_millis(100);
+
+/// The same for one that is known to be unary. Many servers wait for the end, so one that a lost
+/// packet has delayed must not be missed.
+const UNARY_END_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// How many streaming methods a channel remembers, of those that it has no descriptors of.
 const LEARNED_MAX: usize = 1024;
@@ -136,32 +140,34 @@ impl Call {
         )))
     }
 
+    /// Gives up on a request's end after `wait_max`, or after half of the time that is left.
+    async fn moment(&self, wait_max: Duration) -> Result<bool, Status> {
+        let now = oncue::now();
+        let time_left = self.client.deadline_from(now) - now;
+        timeout::wait_until(now + wait_max.min(time_left / 2)).await;
+        Ok(false)
+    }
+
     /// Reads a request's first message, and gives the request a moment to end there. Says whether
-    /// it has. Unless it `needs_message`, one that has not begun after such a moment is left.
+    /// it has.
     async fn read_start(
         &self,
         start: &mut WholeBody,
         mut source: Pin<&mut impl Source>,
-        needs_message: bool,
+        wait_max: Duration,
     ) -> Result<bool, Status> {
-        let moment = || async {
-            let now = oncue::now();
-            let time_left = self.client.deadline_from(now) - now;
-            timeout::wait_until(now + END_WAIT_MAX.min(time_left / 2)).await;
-            Ok(false)
-        };
-        if start.read_on(source.as_mut(), Until::FirstMessage).or(moment()).await? {
-            return Ok(true);
-        } else if start.data.is_empty() && !needs_message {
-            return Ok(false);
-        }
         Ok(start.read_on(source.as_mut(), Until::FirstMessage).or(self.expiry()).await?
-            || start.read_on(source, Until::SecondMessage).or(moment()).await?)
+            || start.read_on(source, Until::SecondMessage).or(self.moment(wait_max)).await?)
     }
 
-    fn start(&self, request: &Envelope, is_whole: bool) -> Started {
-        let request = request.encode_request(self.path.path(), is_whole);
-        Started::new(&self.client, (&self.shard, self.method), request)
+    /// A server would take the start of a stream for all of it, so this refuses a second message,
+    /// and says truly whether the request `has_ended`.
+    fn start(&self, request: &Envelope, has_ended: bool) -> Result<Started, Status> {
+        if has_second_message(&request.body) {
+            return Err(status::several_messages(self.path.path()));
+        }
+        let request = request.encode_request(self.path.path(), has_ended);
+        Ok(Started::new(&self.client, (&self.shard, self.method), request))
     }
 }
 
@@ -185,10 +191,13 @@ impl Inner {
     /// message, and a page has hundreds.
     async fn call_unary(&self, mut call: Call, body: impl Source) -> Reply {
         let (started, method) = {
-            let source = pin!(body);
-            let body = WholeBody::read(source, Until::FirstMessage).or(call.expiry()).await?.data;
-            let headers = std::mem::take(&mut call.headers);
-            (call.start(&Envelope { headers, body, ..Envelope::default() }, true), call.method)
+            let (source, mut start) = (pin!(body), WholeBody::default());
+            let has_ended = call.read_start(&mut start, source, UNARY_END_WAIT_MAX).await?;
+            let (headers, body) = (std::mem::take(&mut call.headers), start.data);
+            (
+                call.start(&Envelope { headers, body, ..Envelope::default() }, has_ended)?,
+                call.method,
+            )
         };
         Ok(self.unary_response(method, Envelope::decode(started.response().await?)?))
     }
@@ -219,24 +228,28 @@ impl Inner {
     /// its host says otherwise. Of any other, the host is asked first.
     async fn call_unknown<Rest: Source>(&self, mut call: Call, body: Rest) -> Reply {
         let (mut source, mut start) = (Box::pin(body), WholeBody::default());
-        let mut has_ended = call.read_start(&mut start, source.as_mut(), false).await?;
+        // A stream's client may wait for the server's first word.
+        let begun = start.read_on(source.as_mut(), Until::FirstMessage);
+        let mut has_ended = begun.or(call.moment(END_WAIT_MAX)).await?;
+        if !has_ended && !start.data.is_empty() {
+            has_ended = call.read_start(&mut start, source.as_mut(), END_WAIT_MAX).await?;
+        }
         if !(has_ended && start.is_one_message()) {
             call.pacing.as_ref().map(|it| it.allow_pauses()).transpose()?;
             if Box::pin(call.target(&call.client).streams()).await? {
                 self.learn(call.path.path());
                 let body = (start.data, (!has_ended).then_some(source));
                 return Box::pin(self.call_stream(call, body)).await;
-            } else if !has_ended && start.data.is_empty() {
-                has_ended = call.read_start(&mut start, source.as_mut(), true).await?;
+            } else if !has_ended {
+                has_ended =
+                    call.read_start(&mut start, source.as_mut(), UNARY_END_WAIT_MAX).await?;
             }
         }
         drop(source);
-        // A server that has no descriptors either would take the start of a stream for all of it.
-        let is_whole = has_ended && start.is_one_message();
         let headers = std::mem::take(&mut call.headers);
         let request = Envelope { headers, body: start.data, ..Envelope::default() };
-        let response = Envelope::decode(call.start(&request, is_whole).response().await?)?;
-        if !(is_whole && status::is_streaming(&response)) {
+        let response = Envelope::decode(call.start(&request, has_ended)?.response().await?)?;
+        if !(has_ended && status::is_streaming(&response)) {
             return Ok(self.unary_response(call.method, response));
         }
         self.learn(call.path.path());

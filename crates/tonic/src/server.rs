@@ -10,7 +10,7 @@ use oncue::{Buffer, Context, Error, ErrorCode, Failure, RawMethod, Service};
 use tonic::Status;
 use tonic::server::NamedService;
 
-use crate::body::{BoxError, Until};
+use crate::body::{BoxError, Until, has_second_message};
 use crate::envelope::{Envelope, Received};
 use crate::schema::Kind;
 use crate::{Schema, WholeBody, status, stream, trace};
@@ -19,6 +19,11 @@ tokio::task_local! {
     /// The call whose handler is running, for the calls that it makes.
     pub(crate) static HANDLING: Context;
 }
+
+/// Is among the extensions of a unary request whose caller has not seen its end. A proxy must not
+/// end it either: its descriptors may be older than a server for which the method streams.
+#[derive(Clone, Copy, Debug)]
+pub struct IsUnended;
 
 /// A server that tonic has generated, with any interceptors and tower layers around it.
 pub trait Server: Clone + Send + Sync + 'static {
@@ -135,6 +140,9 @@ async fn handle<Answerer: Server>(
     context: Context,
     request: Received,
 ) -> Result<(Buffer, Option<ErrorCode>), Failure> {
+    if has_second_message(&request.body) {
+        return Ok(encode(&failed(status::several_messages(uri.path()))));
+    }
     let answering = HANDLING.scope(context.clone(), answer(server, uri, context, request));
     let mut response = match answering.await {
         Ok(response) => response,
@@ -158,11 +166,14 @@ async fn answer(
     server: impl Server,
     uri: Uri,
     context: Context,
-    Received { headers, body: data, .. }: Received,
+    Received { headers, body: data, is_whole, .. }: Received,
 ) -> Result<Envelope, Status> {
     let mut request =
         Request::new(tonic::body::Body::new(WholeBody { data, ..Default::default() }));
     (*request.uri_mut(), *request.headers_mut()) = (uri, headers);
+    if !is_whole {
+        request.extensions_mut().insert(IsUnended);
+    }
     let (headers, body) = respond(server, context, request).await?;
     let WholeBody { data, trailers } = WholeBody::read(pin!(body), Until::End).await?;
     Ok(Envelope { headers, trailers, body: data })

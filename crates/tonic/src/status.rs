@@ -45,9 +45,7 @@ pub(crate) fn is_busy(status: &Status) -> bool {
 
 /// The code of the error that a response reports, if any.
 pub(crate) fn error_in(response: &Envelope) -> Option<ErrorCode> {
-    let fields = [&response.headers, &response.trailers];
-    let status = fields.into_iter().find_map(|it| it.get(Status::GRPC_STATUS))?;
-    let code = Code::from_bytes(status.as_bytes());
+    let code = crate::code_in(&response.headers, &response.trailers)?;
     (code != Code::Ok).then(|| ErrorCode::new(code as u8))
 }
 
@@ -59,18 +57,16 @@ pub(crate) fn forbid_retry<Answerer: Server>(fields: &mut HeaderMap) {
     }
     // The details repeat the code, and some clients believe that copy.
     fields.remove(Status::GRPC_STATUS_DETAILS);
-    let original = Status::from_header_map(fields).expect("the fields have a code");
-    let advice = match Answerer::IS_PROXY {
-        true => "See its server's log",
-        false => {
-            "If its handler had changed nothing, have it use `oncue_tonic::busy` or \
-                  `oncue_tonic::unchanged`"
-        }
+    let text = crate::text_in(fields, &HeaderMap::new());
+    let message = match Answerer::IS_PROXY {
+        true => format!(
+            "the write may have run, and ended with UNAVAILABLE: {text}. See its server's log"
+        ),
+        false => format!(
+            "the write has run at least in part, and ended with UNAVAILABLE: {text}. If its \
+             handler had changed nothing, have it use `oncue_tonic::busy` or `oncue_tonic::unchanged`"
+        ),
     };
-    let message = format!(
-        "the write has run at least in part, and ended with UNAVAILABLE: {}. {advice}",
-        original.message()
-    );
     Status::internal(message).add_header(fields).expect("a message is escaped for its field");
 }
 
@@ -141,15 +137,27 @@ pub(crate) fn unended(path: &str) -> Status {
     ))
 }
 
-/// A tower layer may answer in plain HTTP. gRPC's specification says what its clients make of that.
+pub(crate) fn several_messages(path: &str) -> Status {
+    Status::unimplemented(format!(
+        "{path} has not run, since it is taken for unary and its request has several messages; if \
+         it streams, give its host and its gateway descriptors that say so"
+    ))
+}
+
+/// A tower layer may answer in plain HTTP.
 pub(crate) fn of_http(status: http::StatusCode) -> Status {
-    let code = match status.as_u16() {
+    let text = format!("a layer of the service answered with HTTP status {status}");
+    Status::new(code_of_http(status), text)
+}
+
+/// What gRPC's specification has its clients make of an answer in plain HTTP.
+pub fn code_of_http(status: http::StatusCode) -> Code {
+    match status.as_u16() {
         400 => Code::Internal,
         401 => Code::Unauthenticated,
         403 => Code::PermissionDenied,
         404 => Code::Unimplemented,
         429 | 502..=504 => Code::Unavailable,
         _ => Code::Unknown,
-    };
-    Status::new(code, format!("a layer of the service answered with HTTP status {status}"))
+    }
 }

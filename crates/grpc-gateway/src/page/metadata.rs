@@ -1,9 +1,11 @@
 //! Metadata, between a page's messages and HTTP's fields. It is held to what HTTP/2 would let a
 //! lone call send.
 
+use base64::Engine;
+use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use tonic::Status;
-use tonic::metadata::{BinaryMetadataValue, KeyAndValueRef, MetadataMap};
+use tonic::metadata::BinaryMetadataValue;
 
 use crate::connection::METADATA_BYTES_MAX;
 use crate::messages::Metadata;
@@ -11,6 +13,12 @@ use crate::messages::Metadata;
 /// What HTTP/2 counts for a field, beside its name and its value.
 const FIELD_BYTES: usize = 32;
 pub(super) const FIELDS_MAX: usize = METADATA_BYTES_MAX as usize / FIELD_BYTES;
+
+/// gRPC lets a binary value have padding or none.
+const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::STANDARD,
+    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+);
 
 const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 /// They describe the page's own stream.
@@ -98,15 +106,28 @@ fn field_of(Metadata { name, value }: &Metadata) -> Result<(HeaderName, HeaderVa
 
 /// What a stock client would show of a response's fields.
 pub(super) fn of_response(fields: HeaderMap, metadata: &mut Vec<Metadata>) {
-    for field in MetadataMap::from_headers(fields).iter() {
-        let (name, value) = match field {
-            KeyAndValueRef::Ascii(name, _) if is_reserved(name.as_str()) => continue,
-            KeyAndValueRef::Ascii(name, value) => (name.as_str(), value.as_bytes().to_vec().into()),
-            KeyAndValueRef::Binary(name, value) => match value.to_bytes() {
-                Ok(value) => (name.as_str(), value),
-                Err(_) => continue,
-            },
-        };
-        metadata.push(Metadata { name: name.into(), value });
+    for (name, value) in fields.iter().filter(|(name, _)| !is_reserved(name.as_str())) {
+        let mut add = |value| metadata.push(Metadata { name: name.as_str().into(), value });
+        if name.as_str().ends_with("-bin") {
+            // A proxy may have joined several values.
+            let values = value.as_bytes().split(|&it| it == b',');
+            let values = values.filter_map(|it| BASE64.decode(it.trim_ascii()).ok());
+            values.take(FIELDS_MAX).for_each(|it| add(it.into()));
+        } else {
+            add(value.as_bytes().to_vec().into());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn binary_values_that_are_joined_by_commas_are_split() {
+        let field = (HeaderName::from_static("a-bin"), HeaderValue::from_static("YQ==, Yg"));
+        let mut metadata = Vec::new();
+        of_response(HeaderMap::from_iter([field]), &mut metadata);
+        assert_eq!(Vec::from_iter(metadata.iter().map(|it| &it.value)), ["a", "b"]);
     }
 }

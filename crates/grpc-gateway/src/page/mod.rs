@@ -65,7 +65,14 @@ pub(crate) fn send(
             }
             gateway.counts.page_times.record(read_at.elapsed());
         });
-        let mut response = Response::new(frames.begun().await.map_err(|it| client.fail(&it))?);
+        let mut response = Response::new(frames.begun().await.map_err(|status| {
+            // gRPC has a server that refuses a compression say which it takes.
+            let mut refusal = client.fail(&status);
+            refusal
+                .headers_mut()
+                .insert("grpc-accept-encoding", HeaderValue::from_static("identity"));
+            refusal
+        })?);
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
         Ok(response)
     }

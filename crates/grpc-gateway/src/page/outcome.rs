@@ -9,7 +9,7 @@ use oncue_cache::ItemRef;
 use oncue_tonic::WholeBody;
 use tonic::{Code, Status};
 
-use super::{metadata, request};
+use super::metadata;
 use crate::forward::REFUSAL_CHARS_MAX;
 use crate::messages::{Busy, Outcome};
 
@@ -46,30 +46,21 @@ fn busy(why: Refusal) -> Busy {
 
 pub(super) fn of_response((headers, body): (HeaderMap, WholeBody)) -> Outcome {
     let mut outcome = Outcome::default();
-    match (status_in(&body.trailers).or_else(|| status_in(&headers)), request::message_in(&body)) {
-        (Some((Code::Ok, _)), Some(message)) => outcome.value = message,
-        (Some((Code::Ok, _)) | None, _) => {
-            let error = "the call has run, and its response is not one uncompressed message";
-            return of_failure(&Status::internal(error));
+    match oncue_tonic::code_in(&headers, &body.trailers) {
+        Some(Code::Ok) => match body.message(&headers) {
+            Ok(message) => outcome.value = message,
+            Err(status) => return of_failure(&status),
+        },
+        Some(code) => {
+            outcome.code = code as u32;
+            outcome.error = oncue_tonic::text_in(&headers, &body.trailers);
         }
-        (Some((code, error)), _) => (outcome.code, outcome.error) = (code as u32, error),
+        None => return of_failure(&Status::internal("the call has run, and has no status")),
     }
     for fields in [headers, body.trailers] {
         metadata::of_response(fields, &mut outcome.metadata);
     }
     outcome
-}
-
-fn status_in(fields: &HeaderMap) -> Option<(Code, String)> {
-    let code = fields.get(Status::GRPC_STATUS)?;
-    // tonic is shown no details, since it panics at any that are not base64.
-    let mut status = HeaderMap::new();
-    if let Some(message) = fields.get(Status::GRPC_MESSAGE) {
-        status.insert(Status::GRPC_STATUS, code.clone());
-        status.insert(Status::GRPC_MESSAGE, message.clone());
-    }
-    let message = Status::from_header_map(&status).map(|it| it.message().into());
-    Some((Code::from_bytes(code.as_bytes()), message.unwrap_or_default()))
 }
 
 pub(super) fn of_read<Found>(

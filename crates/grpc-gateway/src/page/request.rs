@@ -3,7 +3,8 @@
 //! Two bytes can stand for an entry that takes a hundred in memory, so entries are counted before
 //! they are decoded. And one that cannot be decoded then fails only itself.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
+use http::HeaderMap;
 use oncue_tonic::WholeBody;
 use prost::Message;
 use prost::encoding::{self, DecodeContext, WireType};
@@ -34,7 +35,8 @@ impl Asked {
         if body.data.first().is_some_and(|&is_compressed| is_compressed != 0) {
             return Err(Status::unimplemented("the page is compressed; send it uncompressed"));
         }
-        let mut rest = message_in(body).ok_or_else(|| malformed("it is not one message"))?;
+        let mut rest =
+            body.message(&HeaderMap::new()).map_err(|_| malformed("it is not one message"))?;
         let mut asked = Self::default();
         while !rest.is_empty() {
             let (number, kind) = encoding::decode_key(&mut rest).map_err(malformed)?;
@@ -61,13 +63,6 @@ impl Asked {
     pub(super) fn entries(&self) -> usize {
         self.calls.len() + self.reads.len()
     }
-}
-
-/// The one message of a body, unless that is compressed.
-pub(super) fn message_in(body: &WholeBody) -> Option<Bytes> {
-    let mut data = body.is_one_message().then(|| body.data.clone())?;
-    let (is_compressed, _length) = (data.get_u8(), data.get_u32());
-    (is_compressed == 0).then_some(data)
 }
 
 /// A message as gRPC frames it. `write` adds its `bytes`.

@@ -166,6 +166,7 @@ async fn a_page_that_cannot_be_read_or_is_too_large_is_refused_whole() {
     ] {
         let status = status_of(&raw.call(PAGE_PATH, header, &bytes).await);
         assert!(status.code() == code && status.message().contains(reason), "{status}");
+        assert_eq!(status.metadata().get("grpc-accept-encoding").unwrap(), "identity");
     }
     assert!(site.puts.try_recv().is_err());
 }
