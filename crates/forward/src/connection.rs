@@ -1,12 +1,14 @@
 //! One connection of HTTP/2 to a process.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
 use http::uri::Authority;
+use oncue_tonic::{Gathered, Tap, Taps};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -30,6 +32,7 @@ pub(crate) struct Connection {
     sender: SendRequest<Bytes>,
     authority: Authority,
     driver: AbortHandle,
+    taps: Arc<Taps>,
     _in_use: oneshot::Sender<()>,
 }
 
@@ -62,7 +65,8 @@ impl Connection {
             .max_concurrent_reset_streams(0)
             // An answer that crosses its cancellation is such an error, and must not end the rest.
             .max_local_error_reset_streams(None);
-        let (sender, mut driver) = builder.handshake(socket).await?;
+        let taps = Arc::default();
+        let (sender, mut driver) = builder.handshake(Gathered::new(socket, &taps)).await?;
         let pings = driver.ping_pong().expect("nothing else pings");
         let (_in_use, dropped) = oneshot::channel();
         let driver = tokio::spawn(async {
@@ -72,7 +76,7 @@ impl Connection {
             }
         });
         let (authority, driver) = (address.to_string().parse()?, driver.abort_handle());
-        Ok((Self { sender, authority, driver, _in_use }, pings))
+        Ok((Self { sender, authority, driver, taps, _in_use }, pings))
     }
 
     /// How many calls its server takes at once.
@@ -87,6 +91,11 @@ impl Connection {
     /// Its calls are lost.
     pub(crate) fn cut(&self) {
         self.driver.abort();
+    }
+
+    /// For a response that may be left unread.
+    pub(crate) fn tap(&self, response: &ResponseFuture) -> Tap {
+        Tap::new(&self.taps, response.stream_id().as_u32())
     }
 
     /// Sends a call's metadata.

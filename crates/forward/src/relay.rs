@@ -9,6 +9,7 @@ use bytes::Bytes;
 use h2::{Reason, RecvStream, SendStream};
 use http::{HeaderMap, Response};
 use http_body::{Body, Frame};
+use oncue_tonic::Tap;
 use tokio::task::JoinSet;
 use tonic::Status;
 
@@ -89,6 +90,7 @@ impl Upload {
 pub(crate) struct Relay {
     response: Response<RecvStream>,
     request: SendStream<Bytes>,
+    tap: Tap,
     place: Place,
 }
 
@@ -102,16 +104,18 @@ impl Relay {
         loop {
             let mut place = lines.take(Kind::Stream, call.is_ordinary());
             let opened = async {
-                let (response, mut request) = place.connection().await?.begin(call)?;
+                let connection = place.connection().await?;
+                let (response, mut request) = connection.begin(call)?;
+                let tap = connection.tap(&response);
                 let response = tokio::select! {
                     biased;
                     response = response => response?,
                     never = async { upload.send(&mut request).await; pending().await } => never,
                 };
-                Ok((check_head(response)?, request))
+                Ok((check_head(response)?, request, tap))
             };
             match opened.await {
-                Ok((response, request)) => return Ok(Self { response, request, place }),
+                Ok((response, request, tap)) => return Ok(Self { response, request, tap, place }),
                 Err(fault) if place.note_fault(&fault) && upload.rewind() => {}
                 Err(fault) => return Err(fault),
             }
@@ -124,7 +128,7 @@ impl Relay {
         mut upload: Upload,
         status_of: impl Fn(Fault) -> Status + Send + 'static,
     ) -> Response<tonic::body::Body> {
-        let Self { response, mut request, place } = self;
+        let Self { response, mut request, tap, place } = self;
         let mut sending = JoinSet::new();
         if !upload.is_sent {
             upload.kept = None;
@@ -134,13 +138,16 @@ impl Relay {
             });
         }
         let status_of = Box::new(status_of);
-        response.map(|stream| tonic::body::Body::new(Relayed { stream, status_of, sending, place }))
+        response.map(|stream| {
+            tonic::body::Body::new(Relayed { stream, tap, status_of, sending, place })
+        })
     }
 }
 
 /// A response's body. The process may send more only as this is read.
 struct Relayed {
     stream: RecvStream,
+    tap: Tap,
     status_of: Box<dyn Fn(Fault) -> Status + Send>,
     /// Says whether the request was sent to its end. It is empty if that is known.
     sending: JoinSet<bool>,
@@ -149,7 +156,11 @@ struct Relayed {
 
 impl Relayed {
     fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Frame<Bytes>, Fault>> {
-        if let Some(data) = ready!(self.stream.poll_data(context)) {
+        let Poll::Ready(data) = self.stream.poll_data(context) else {
+            self.tap.catch_up();
+            return Poll::Pending;
+        };
+        if let Some(data) = data {
             let data = data.map_err(Fault::amid_answer)?;
             let _ = self.stream.flow_control().release_capacity(data.len());
             return Poll::Ready(Ok(Frame::data(data)));

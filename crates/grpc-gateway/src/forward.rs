@@ -25,9 +25,10 @@ use tower_service::Service;
 use crate::Shared;
 use crate::backlog::Backlog;
 use crate::connection::STREAMS_MAX;
+use crate::download::Download;
 use crate::memory::{Account, Charge};
 use crate::metrics::Counts;
-use crate::stream::{Hook, Passage, Relayed, Streams, Upload};
+use crate::stream::{Hook, Passage, Streams, Upload, closed};
 use crate::unread::{RequestBody, Waits};
 use crate::unsent::{Room, Unsent};
 
@@ -67,7 +68,7 @@ pub(crate) struct Client {
 }
 
 /// The body of a unary call's response, or of a stream's.
-pub(crate) type Answer = Either<WholeBody, Relayed>;
+pub(crate) type Answer = Either<WholeBody, Download>;
 
 /// Has a read's task, and the passage of a call that may stream.
 struct GiveUpOnDrop(Option<tokio::task::AbortHandle>, Option<Arc<Passage>>);
@@ -150,16 +151,19 @@ impl Client {
                 let outcome = outcome.and_then(|it| caller.answer(it, shared, is_read));
                 outcome.unwrap_or_else(|it| caller.fail(&it).map(Either::Left))
             });
-            let _given_up = GiveUpOnDrop(is_read.then(|| call.abort_handle()), passage);
+            let given_up = GiveUpOnDrop(is_read.then(|| call.abort_handle()), passage);
             let status = tokio::select! {
                 biased;
                 ended = call => match ended {
                     Ok(response) => return response,
                     Err(error) => Status::internal(error.to_string()),
                 },
-                _ = is_closing.changed() => Status::deadline_exceeded(
-                    "the gateway closed this connection before an answer came; it may have run",
-                ),
+                _ = is_closing.changed() => match &given_up.1 {
+                    Some(passage) if passage.is_stream() => closed(is_read),
+                    _ => Status::deadline_exceeded(
+                        "the gateway closed this connection before an answer came; it may have run",
+                    ),
+                },
             };
             client.fail(&status).map(Either::Left)
         }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
+use oncue_tonic::Gatherer;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::door::Door;
@@ -46,6 +47,7 @@ pub(crate) struct Intake<Stream> {
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
     door: Door,
+    gatherer: Gatherer,
     /// What has passed the door, and did not fit into HTTP/2's buffer.
     sifted: Vec<u8>,
     /// How many calls the client had made when its last stream was let in.
@@ -96,6 +98,7 @@ impl<Stream> Intake<Stream> {
     pub(crate) fn new(preface: &[u8], stream: Stream, client: Arc<Client>) -> Self {
         Self {
             stream,
+            gatherer: Gatherer::new(&client.streams.taps, preface.len()),
             client,
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
             tables: Tables::new(preface.len()),
@@ -231,12 +234,15 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
     ) -> Poll<io::Result<()>> {
         let (this, start) = (self.get_mut(), buffer.filled().len());
         while this.sifted.is_empty() {
-            ready!(this.poll_pass(context, buffer))?;
-            if buffer.filled().len() == start {
-                return Poll::Ready(Ok(()));
+            this.sifted = this.gatherer.take_due(context);
+            if this.sifted.is_empty() {
+                ready!(this.poll_pass(context, buffer))?;
+                if buffer.filled().len() == start {
+                    return Poll::Ready(Ok(()));
+                }
+                this.sifted = this.gatherer.sift(&this.door.sift(&buffer.filled()[start..]));
             }
-            this.sifted = this.door.sift(&buffer.filled()[start..]);
-            this.tables.note_received(&this.sifted);
+            this.tables.note_received(&mut this.sifted);
             this.unfinished.note_received(&this.sifted);
             this.wear.note_received(&this.sifted);
             this.look_at_wear();

@@ -6,8 +6,8 @@
 mod backlog;
 mod connection;
 mod door;
+mod download;
 mod forward;
-mod frames;
 mod intake;
 mod memory;
 mod metrics;
@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use oncue_operate::Acceptor;
 pub use oncue_operate::Tls;
-use oncue_tonic::Channel;
+use oncue_tonic::{Channel, frames};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;

@@ -16,6 +16,8 @@ pub(crate) struct Memory {
     table_bytes: AtomicUsize,
     /// The part which is for streams, and so may stay for hours.
     stream_bytes: AtomicUsize,
+    /// The part of that which is for their responses.
+    download_bytes: AtomicUsize,
 }
 
 /// What one connection holds.
@@ -34,12 +36,13 @@ pub(crate) struct Charge {
     bytes: AtomicUsize,
     /// Whether it stands for one of its connection's streams. If not, it is in `stream_bytes`.
     is_counted: bool,
+    is_download: bool,
 }
 
 impl Memory {
     pub(crate) fn new(limit_bytes: usize) -> Self {
-        let (used_bytes, table_bytes, stream_bytes) = Default::default();
-        Self { limit_bytes, used_bytes, table_bytes, stream_bytes }
+        let (used_bytes, table_bytes, stream_bytes, download_bytes) = Default::default();
+        Self { limit_bytes, used_bytes, table_bytes, stream_bytes, download_bytes }
     }
 
     pub(crate) fn used_bytes(&self) -> usize {
@@ -62,6 +65,12 @@ impl Account {
     /// Whether all connections together hold over half of the memory.
     pub(crate) fn is_past_half(&self) -> bool {
         self.memory.used_bytes() > self.memory.limit_bytes / 2
+    }
+
+    /// Whether downloads may take more than their least. With all that, and with the half for which
+    /// streams are admitted, they still leave a quarter of the memory to calls.
+    pub(crate) fn has_room_for_downloads(&self) -> bool {
+        self.memory.download_bytes.load(Relaxed) < self.memory.limit_bytes / 8
     }
 
     /// About how many streams are open: each has a charge for its request, or for its response.
@@ -117,12 +126,35 @@ impl Account {
 impl Charge {
     pub(crate) fn new(account: &Arc<Account>) -> Self {
         account.charges.fetch_add(1, Relaxed);
-        Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: true }
+        Self { account: Arc::clone(account), bytes: 0.into(), is_counted: true, is_download: false }
     }
 
     /// One for a call that may stream, which has another.
     pub(crate) fn aside(account: &Arc<Account>) -> Self {
-        Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: false }
+        Self {
+            account: Arc::clone(account),
+            bytes: 0.into(),
+            is_counted: false,
+            is_download: false,
+        }
+    }
+
+    /// The same, for the pieces of its response.
+    pub(crate) fn for_download(account: &Arc<Account>) -> Self {
+        Self { account: Arc::clone(account), bytes: 0.into(), is_counted: false, is_download: true }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    /// The parts of the memory that it is counted in.
+    fn parts(&self) -> impl Iterator<Item = &AtomicUsize> {
+        let Memory { stream_bytes, download_bytes, .. } = &*self.account.memory;
+        (!self.is_counted)
+            .then_some(stream_bytes)
+            .into_iter()
+            .chain(self.is_download.then_some(download_bytes))
     }
 
     /// Gives back so many of its bytes, or all that it has.
@@ -131,9 +163,7 @@ impl Charge {
         if let Ok(held) = self.bytes.fetch_update(Relaxed, Relaxed, less) {
             self.account.held_bytes.fetch_sub(held.min(bytes), Relaxed);
             self.account.memory.used_bytes.fetch_sub(held.min(bytes), Relaxed);
-            if !self.is_counted {
-                self.account.memory.stream_bytes.fetch_sub(held.min(bytes), Relaxed);
-            }
+            self.parts().for_each(|part| _ = part.fetch_sub(held.min(bytes), Relaxed));
         }
     }
 
@@ -159,9 +189,7 @@ impl Charge {
 
     fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
         // In this order, so that nothing is given back before the account has it.
-        if !self.is_counted {
-            self.account.memory.stream_bytes.fetch_add(bytes, Relaxed);
-        }
+        self.parts().for_each(|part| _ = part.fetch_add(bytes, Relaxed));
         let has_room = self.account.add(bytes, limit_bytes);
         self.bytes.fetch_add(bytes, Relaxed);
         has_room

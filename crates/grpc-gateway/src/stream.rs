@@ -2,27 +2,25 @@
 //!
 //! A stream's request is taken only as fast as its handler reads it, and HTTP/2's window then holds
 //! the client back. So the connection's reading cannot [wait for it](crate::backlog). What HTTP/2
-//! keeps for it meanwhile is charged for as it comes.
+//! keeps for it meanwhile is charged for as it comes, once its short frames have been joined.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, ready};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
-use http::{HeaderMap, Response};
 use http_body::{Body, Frame};
-use oncue_tonic::{Pacing, ResponseBody, StreamedBody, WholeBody};
+use oncue_tonic::{Pacing, StreamedBody, Tap, Taps};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::{Code, Status};
 
 use crate::backlog::Bell;
+use crate::download::Download;
 use crate::forward::{Client, Counted, no_room};
 use crate::frames::{DATA, HEADERS, Head};
 use crate::intake::FRAME_BYTES;
@@ -42,6 +40,7 @@ pub(crate) struct Streams {
     /// Those whose requests may be left unread.
     paced: Mutex<HashMap<u32, Weak<Passage>>>,
     open: AtomicUsize,
+    pub(crate) taps: Arc<Taps>,
 }
 
 impl Streams {
@@ -66,13 +65,15 @@ impl Streams {
 
 /// What the parts of one such call share.
 pub(crate) struct Passage {
-    client: Arc<Client>,
+    pub(crate) client: Arc<Client>,
     number: u32,
     bell: Arc<Bell>,
     state: watch::Sender<State>,
     /// For the stream itself, and for the frames that HTTP/2 keeps.
     own: Charge,
     unread: Charge,
+    /// Since its request may be left unread.
+    tap: OnceLock<Tap>,
 }
 
 #[derive(Default)]
@@ -87,8 +88,8 @@ impl Passage {
     /// For the call that is being made now.
     pub(crate) fn new(client: &Arc<Client>, bell: Arc<Bell>) -> Arc<Self> {
         let (own, unread) = (Charge::aside(&client.account), Charge::aside(&client.account));
-        let (number, state) = (client.streams.newest.load(Relaxed), <_>::default());
-        Arc::new(Self { client: Arc::clone(client), number, bell, state, own, unread })
+        let (number, (state, tap)) = (client.streams.newest.load(Relaxed), <_>::default());
+        Arc::new(Self { client: Arc::clone(client), number, bell, state, own, unread, tap })
     }
 
     /// Says that its client no longer waits for a response's headers.
@@ -109,24 +110,26 @@ impl Passage {
         body: StreamedBody,
         is_read: bool,
         counts: Arc<Counts>,
-    ) -> Relayed {
+    ) -> Download {
         let (mut state, mut is_closing) = (self.state.subscribe(), self.client.closing());
         let cut = async move {
-            let code = if is_read { Code::Unavailable } else { Code::Internal };
             tokio::select! {
                 _ = state.wait_for(|it| it.has_overflowed) => overflow(),
-                _ = is_closing.wait_for(|&it| it) => {
-                    Status::new(code, "the gateway is closing this connection, and ended the stream")
-                }
+                _ = is_closing.wait_for(|&it| it) => closed(is_read),
             }
         };
-        Relayed {
-            body: Some(ResponseBody::Streamed(body)),
-            cut: cut.boxed(),
-            passage: self,
-            counts,
-        }
+        Download::new((body, cut.boxed()), self, counts)
     }
+
+    pub(crate) fn is_stream(&self) -> bool {
+        self.state.borrow().is_stream
+    }
+}
+
+/// As a lost stream's, so that a watch is opened again.
+pub(crate) fn closed(is_read: bool) -> Status {
+    let code = if is_read { Code::Unavailable } else { Code::Internal };
+    Status::new(code, "the gateway is closing this connection, and ended the stream")
 }
 
 fn overflow() -> Status {
@@ -141,10 +144,11 @@ pub(crate) struct Hook(pub(crate) Arc<Passage>);
 
 impl Pacing for Hook {
     fn allow_pauses(&self) -> Result<(), Status> {
-        let Passage { client, number, bell, state, own, .. } = &*self.0;
+        let Passage { client, number, bell, state, own, tap, .. } = &*self.0;
         if state.send_if_modified(|it| !std::mem::replace(&mut it.is_paced, true)) {
             client.streams.open.fetch_add(1, Relaxed);
             client.streams.paced.lock().insert(*number, Arc::downgrade(&self.0));
+            tap.get_or_init(|| Tap::new(&client.streams.taps, *number));
             bell.leave();
             own.add_to_request(QUESTION_BYTES).then_some(()).ok_or_else(no_room)?;
         }
@@ -184,7 +188,7 @@ impl Body for Upload {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let frame = if self.passage.state.borrow().is_stream {
+        let frame = if self.passage.is_stream() {
             self.body.body.poll_frame(context).map_err(|error| Status::cancelled(error.to_string()))
         } else {
             Pin::new(&mut self.body).poll_frame(context)
@@ -194,63 +198,7 @@ impl Body for Upload {
             // Whatever is left was padding.
             _ => usize::MAX,
         });
+        self.passage.tap.get().filter(|_| frame.is_pending()).inspect(|tap| tap.catch_up());
         frame
-    }
-}
-
-/// Its response's body. Each piece is charged for until HTTP/2 has written it.
-pub(crate) struct Relayed {
-    /// Until it has ended.
-    body: Option<ResponseBody>,
-    cut: BoxFuture<'static, Status>,
-    passage: Arc<Passage>,
-    counts: Arc<Counts>,
-}
-
-impl Relayed {
-    fn charge_for(&self, body: WholeBody) -> Result<WholeBody, Status> {
-        self.passage.client.charge_for(Response::new(body)).map(Response::into_body)
-    }
-
-    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Frame<Bytes>, Status>> {
-        if let Poll::Ready(status) = self.cut.poll_unpin(context) {
-            return Poll::Ready(Err(status));
-        }
-        let body = Pin::new(self.body.as_mut().expect("it has not ended"));
-        let Ok(frame) = ready!(body.poll_frame(context)).expect("it ends with trailers");
-        Poll::Ready(match frame.into_data() {
-            Ok(data) => {
-                self.charge_for(WholeBody { data, ..<_>::default() }).map(|it| Frame::data(it.data))
-            }
-            Err(frame) => {
-                let trailers = frame.into_trailers().unwrap_or_default();
-                let charged = self.charge_for(WholeBody { trailers, ..<_>::default() });
-                charged.map(|it| Frame::trailers(it.trailers))
-            }
-        })
-    }
-}
-
-impl Body for Relayed {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        if self.body.is_none() {
-            return Poll::Ready(None);
-        }
-        let frame = ready!(self.poll_next(context)).unwrap_or_else(|status| {
-            let mut trailers = HeaderMap::new();
-            status.add_header(&mut trailers).expect("a message is escaped for its field");
-            Frame::trailers(trailers)
-        });
-        if let Some(code) = frame.trailers_ref().and_then(|it| it.get(Status::GRPC_STATUS)) {
-            self.counts.count_code(Code::from_bytes(code.as_bytes()));
-            self.body = None;
-        }
-        Poll::Ready(Some(Ok(frame)))
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use oncue_attach::Uplink;
 
+use crate::service::Streams;
 use crate::{Client, Error, Service};
 
 /// This process's place on a host that runs elsewhere on the machine.
@@ -43,10 +44,11 @@ impl Attachment {
     /// handler hangs; the process should then exit.
     ///
     /// A write that loses its host runs to its end on tokio, and this waits for it before it
-    /// returns. Before it fails, it waits for 10 s at most.
+    /// returns. So it does for a write stream's handler. Before it fails, it waits for 10 s at most.
     pub fn serve(&self, service: Service) -> Result<(), Error> {
         let (host, names) = (self.uplink.host_addresses(), [service.name()]);
         crate::part::note_attached(self.uplink.socket(), service.name(), &host);
+        let streams = service.streams();
         let hosted = service.into_hosted(&self.client, host, &names)?;
         if hosted.fallback.is_some() {
             let advice = "link it into its host, or declare each of its methods";
@@ -58,7 +60,10 @@ impl Attachment {
                 "an attached service has only its host's slots; give that `--attach {name}:slots=N`"
             );
         }
-        self.uplink.serve(hosted)
+        self.uplink.serve(hosted, || {
+            streams.iter().for_each(Streams::stop_all);
+            streams.as_ref().map_or(0, Streams::writes)
+        })
     }
 
     /// Whether the host is sending it new requests.

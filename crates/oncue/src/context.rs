@@ -139,7 +139,9 @@ impl Context {
     /// The same, but its calls end `spare` before this one's deadline. That leaves time to answer
     /// with what has come, and for the answer to travel.
     pub fn client_sparing(&self, spare: Duration) -> Client {
-        self.client.nested(self.deadline - spare, self.priority, self.trace.clone())
+        let deadline =
+            if self.deadline == Time::NEVER { Time::NEVER } else { self.deadline - spare };
+        self.client.nested(deadline, self.priority, self.trace.clone())
     }
 
     /// Gives a client that was made elsewhere this call's deadline, page and trace context. An

@@ -80,8 +80,20 @@ impl Host {
     /// it has taken are answered, and says whether they were. The host's own calls go on working.
     ///
     /// Before that, open streams get half of `limit` to end, and the rest are told that it stops.
+    /// Their write handlers are waited for as requests are.
     pub fn drain(&self, limit: Duration) -> bool {
-        self.runtime.drain(self.drain_streams(limit), None)
+        self.drain_all(limit, None)
+    }
+
+    fn drain_all(&self, limit: Duration, patience: Option<Duration>) -> bool {
+        let started_at = crate::now();
+        let is_drained = self.runtime.drain(self.drain_streams(limit), patience);
+        // Only now can no further one start.
+        let is_writing = || self.streams.iter().any(|it| it.writes() > 0);
+        while is_writing() && crate::now() - started_at < limit {
+            std::thread::sleep(STREAMS_LOOK_EVERY);
+        }
+        is_drained && !is_writing()
     }
 
     /// Returns how much of `limit` is left.
@@ -102,7 +114,7 @@ impl Host {
     /// handler, but gives up on a caller that is silent for `patience`.
     #[doc(hidden)]
     pub fn drain_with_patience(&self, limit: Duration, patience: Duration) -> bool {
-        self.runtime.drain(self.drain_streams(limit), Some(patience))
+        self.drain_all(limit, Some(patience))
     }
 
     /// The settings that it was made with.

@@ -288,7 +288,7 @@ impl Inner {
     }
 
     /// A stream has only the deadlines that were set for it or inherited, however long they are.
-    fn stream_client(&self, asked: Option<Duration>) -> Client {
+    pub(crate) fn stream_client(&self, asked: Option<Duration>) -> Client {
         let nested = server::HANDLING.try_with(|context| context.adopt(&self.client));
         let client = nested.unwrap_or_else(|_| self.client.clone());
         asked.map(|timeout| client.with_deadline(oncue::now() + timeout)).unwrap_or(client)
@@ -299,7 +299,7 @@ impl Inner {
         let timeout = [asked, self.client.chosen_timeout()].into_iter().flatten().min();
         match (server::HANDLING.try_with(|context| context.adopt(&self.client)), timeout) {
             (Ok(nested), Some(timeout)) => Some(nested.with_timeout(timeout)),
-            (Ok(nested), None) => Some(nested),
+            (Ok(nested), None) => nested.chosen_deadline().map(|_| nested),
             (Err(_), Some(timeout)) => Some(self.client.with_timeout(timeout)),
             (Err(_), None) => self.client.chosen_deadline().map(|_| self.client.clone()),
         }
@@ -326,7 +326,8 @@ where
             let chosen = inner.client(timeout::of_request(&head.headers)?);
             let default = chosen.is_none().then_some(default_timeout);
             let advise = |status| timeout::advise(status, default);
-            let client = chosen.unwrap_or_else(|| inner.client.with_timeout(default_timeout));
+            let client =
+                chosen.unwrap_or_else(|| inner.stream_client(None).with_timeout(default_timeout));
             // The rarer futures are boxed, so that each of a page's calls stays small.
             match inner.locate(head, client)? {
                 (call, Some(Kind::Streaming { .. })) => {

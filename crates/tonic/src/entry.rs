@@ -46,7 +46,7 @@ impl Channel {
     /// [chosen timeout](Client::chosen_timeout) unless nobody has set a time.
     pub fn client_for(&self, headers: &mut HeaderMap) -> Result<Client, Status> {
         let client = self.inner.client(timeout::of_request(headers)?);
-        let client = client.unwrap_or_else(|| self.inner.client.clone());
+        let client = client.unwrap_or_else(|| self.inner.stream_client(None));
         Ok(trace::take_from(headers).map(|it| client.with_trace(it)).unwrap_or(client))
     }
 

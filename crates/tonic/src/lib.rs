@@ -29,6 +29,9 @@ mod channel;
 mod descriptors;
 mod entry;
 mod envelope;
+#[doc(hidden)]
+pub mod frames;
+mod gather;
 mod locate;
 mod page;
 mod response;
@@ -42,6 +45,8 @@ mod trace;
 pub use body::{ResponseBody, WholeBody};
 pub use channel::{Channel, DEFAULT_TIMEOUT, Pacing};
 pub use entry::{Entered, Entry, Place};
+#[doc(hidden)]
+pub use gather::{Gathered, Gatherer, Tap, Taps};
 pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
 pub use response::{code_in, text_in};

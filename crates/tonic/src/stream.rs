@@ -130,12 +130,24 @@ impl StreamedBody {
     }
 
     pub(crate) fn poll_frame(&mut self, context: &Context<'_>) -> Poll<Option<Frame<Bytes>>> {
-        if !self.first.is_empty() {
+        self.poll_frame_within(context, usize::MAX)
+    }
+
+    /// The next frame, with no more than `bytes_max` of data, which must not be zero.
+    #[doc(hidden)]
+    pub fn poll_frame_within(
+        &mut self,
+        context: &Context<'_>,
+        bytes_max: usize,
+    ) -> Poll<Option<Frame<Bytes>>> {
+        if self.first.len() > bytes_max {
+            return Poll::Ready(Some(Frame::data(self.first.split_to(bytes_max))));
+        } else if !self.first.is_empty() {
             return Poll::Ready(Some(Frame::data(std::mem::take(&mut self.first))));
         } else if self.has_ended {
             return Poll::Ready(None);
         }
-        let trailers = match ready!(self.receiver.poll_chunk(context)) {
+        let trailers = match ready!(self.receiver.poll_chunk_within(context, bytes_max)) {
             Ok(Chunk::Data(data)) => return Poll::Ready(Some(Frame::data(data))),
             Ok(Chunk::End(trailers)) => decode_fields(trailers)
                 .filter(|it| it.contains_key(Status::GRPC_STATUS))

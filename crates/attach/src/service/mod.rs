@@ -87,14 +87,17 @@ impl Uplink {
     }
 
     /// Runs `service` until it is replaced or stopped, and has answered all that it was given.
-    pub fn serve(&self, service: Hosted) -> Result<(), Error> {
+    ///
+    /// `stop_streams` ends the service's streams, and counts their write handlers that still run.
+    pub fn serve(&self, service: Hosted, stop_streams: impl Fn() -> usize) -> Result<(), Error> {
         oncue_host::check_services(std::slice::from_ref(&service.spec))?;
         let reactor = Reactor::find_or_start()?;
         // The end of a session runs the service's destructors and callbacks on this thread.
         let _entered = reactor.enter();
         let result = self.stay_attached(&Arc::new(service), &reactor);
         let give_up_at = oncue_host::now() + WRITES_TIME_AFTER_FAILURE;
-        await_writes(&reactor, if result.is_ok() { Time::NEVER } else { give_up_at });
+        let writes = || reactor.inherited_writes() + stop_streams();
+        await_writes(writes, if result.is_ok() { Time::NEVER } else { give_up_at });
         result
     }
 
@@ -185,9 +188,9 @@ impl Uplink {
 }
 
 /// The process exits when `serve` returns, which would cut short the writes that have no host.
-fn await_writes(reactor: &Reactor, give_up_at: Time) {
+fn await_writes(count: impl Fn() -> usize, give_up_at: Time) {
     let mut warn_at = oncue_host::now() + WARN_EVERY / 2;
-    while let writes @ 1.. = reactor.inherited_writes()
+    while let writes @ 1.. = count()
         && oncue_host::now() < give_up_at
     {
         if warn_at <= oncue_host::now() {

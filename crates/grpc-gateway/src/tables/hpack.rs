@@ -2,6 +2,9 @@
 //!
 //! HTTP/2 copies the value of any other field. That of `:path` or `:authority` stays in the buffer
 //! that it was read into, so an entry of 38 bytes can keep kilobytes.
+//!
+//! gRPC's C library gives a whole list of addresses as `:authority`, and HTTP/2 resets a request
+//! whose authority has two ports. So this also finds the bytes there that must be replaced.
 
 use crate::frames::{CONTINUATION, HEADERS, Head};
 
@@ -12,6 +15,8 @@ const PRIORITY_BYTES: usize = 5;
 /// Of the fixed entries, these are pseudo-fields. A client's own come after the others.
 const LAST_PSEUDO_INDEX: usize = 14;
 const FIRST_OWN_INDEX: usize = 62;
+const AUTHORITY_INDEX: usize = 1;
+const AUTHORITY: &[u8] = b":authority";
 /// The seven bits of a colon in Huffman's code.
 const HUFFMAN_COLON: u8 = 0b101_1100;
 
@@ -36,6 +41,10 @@ struct Field {
     number: Option<(usize, u32)>,
     is_kept: bool,
     is_pseudo: bool,
+    /// As far as its name has come.
+    is_authority: bool,
+    /// It is that, and a comma has come in its value.
+    is_list: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -51,6 +60,25 @@ enum Part {
 }
 
 impl Field {
+    /// Whether the next byte has no place in a list of addresses. That library sends plain text.
+    fn is_unfit(&mut self, byte: u8) -> bool {
+        let is_plain = self.number.is_none() && self.first_byte < 0x80;
+        match self.part {
+            Part::NameStart(left) => {
+                self.is_authority = is_plain && left == AUTHORITY.len() && byte == AUTHORITY[0];
+            }
+            Part::Name(left) if self.is_authority => {
+                self.is_authority = AUTHORITY[AUTHORITY.len() - left] == byte;
+            }
+            Part::Value(_) if self.is_authority && is_plain => {
+                self.is_list |= byte == b',';
+                return self.is_list && b":[]%".contains(&byte);
+            }
+            _ => {}
+        }
+        false
+    }
+
     /// Takes a byte of a number that has `bits` of its first, and returns that once it is whole.
     fn number(&mut self, byte: u8, bits: u32) -> Option<usize> {
         let (number, shift, goes_on) = match self.number {
@@ -75,9 +103,13 @@ impl Hpack {
     }
 
     /// Takes the next piece of a frame, which is empty as that begins.
-    pub(super) fn note(&mut self, head: Head, piece: &[u8]) {
+    pub(super) fn note(&mut self, head: Head, piece: &[u8], mut replace: impl FnMut(&u8)) {
+        let mut take = |hpack: &mut Self, byte: &u8| {
+            hpack.field.is_unfit(*byte).then(|| replace(byte));
+            hpack.take(*byte);
+        };
         if head.kind == CONTINUATION {
-            return piece.iter().for_each(|&byte| self.take(byte));
+            return piece.iter().for_each(|byte| take(self, byte));
         } else if head.kind != HEADERS {
             return;
         } else if piece.is_empty() {
@@ -86,7 +118,7 @@ impl Hpack {
         let (priority_at, has_priority) =
             (usize::from(head.flags & PADDED != 0), head.flags & PRIORITY != 0);
         let fields_at = priority_at + usize::from(has_priority) * PRIORITY_BYTES;
-        for &byte in piece {
+        for place @ &byte in piece {
             // HTTP/2 resets a stream that depends on itself, and does not look at its fields.
             let is_skipped = has_priority && self.depends_on << 1 == head.stream << 1;
             if self.at < priority_at {
@@ -97,7 +129,7 @@ impl Hpack {
                 && self.at + self.padding_bytes < head.length
                 && !is_skipped
             {
-                self.take(byte);
+                take(self, place);
             }
             self.at += 1;
         }
@@ -105,7 +137,8 @@ impl Hpack {
 
     fn take(&mut self, byte: u8) {
         let field = &mut self.field;
-        if field.number.is_none() && !matches!(field.part, Part::NameStart(_)) {
+        let is_number = matches!(field.part, Part::Index | Part::NameLength | Part::ValueLength);
+        if is_number && field.number.is_none() {
             field.first_byte = byte;
         }
         let next = match field.part {
@@ -142,7 +175,7 @@ impl Hpack {
             _ => (4, true),
         };
         let Some(index) = field.number(byte, bits).filter(|_| has_value) else { return };
-        field.is_kept = bits == 6;
+        (field.is_kept, field.is_authority) = (bits == 6, index == AUTHORITY_INDEX);
         field.is_pseudo = match index.checked_sub(FIRST_OWN_INDEX) {
             Some(age) => age < 128 && self.pseudo_entries >> age & 1 == 1,
             None => (1..=LAST_PSEUDO_INDEX).contains(&index),

@@ -40,8 +40,14 @@ impl Tables {
         Self { received, sent, hpack, resets, resets_from: Instant::now() }
     }
 
-    pub(crate) fn note_received(&mut self, bytes: &[u8]) {
-        self.received.cut(bytes, |head, piece| self.hpack.note(head, piece));
+    /// It also makes an `:authority` that lists several addresses one that HTTP/2 accepts.
+    pub(crate) fn note_received(&mut self, bytes: &mut [u8]) {
+        let mut unfit = Vec::new();
+        self.received.cut(bytes, |head, piece| {
+            let place_of = |byte: &u8| std::ptr::from_ref(byte).addr() - bytes.as_ptr().addr();
+            self.hpack.note(head, piece, |byte| unfit.push(place_of(byte)));
+        });
+        unfit.into_iter().for_each(|place| bytes[place] = b'_');
     }
 
     pub(crate) fn note_sent(&mut self, bytes: &[u8]) {
@@ -91,10 +97,23 @@ mod tests {
         let bytes = [&b"preface"[..], &frames.concat()].concat();
         for piece_bytes in 1..=bytes.len() {
             let mut tables = Tables::new(7);
-            bytes.chunks(piece_bytes).for_each(|piece| tables.note_received(piece));
+            bytes.chunks(piece_bytes).for_each(|piece| tables.note_received(&mut piece.to_vec()));
             assert_eq!(tables.hpack.buffers(), 5);
-            tables.note_received(&frame(1, 4, &b"\x5f\x00".repeat(128)));
+            tables.note_received(&mut frame(1, 4, &b"\x5f\x00".repeat(128)));
             assert_eq!(tables.hpack.buffers(), 0);
+        }
+    }
+
+    #[test]
+    fn only_an_authority_that_is_a_list_is_changed_however_the_bytes_are_cut() {
+        let fields = |list: &[u8]| {
+            let others = b"\x01\x07[::1]:2\x40\x0a:authoritx\x04a,b:\x04\x04/a,:";
+            frame(1, 4, &[b"\x40\x0a:authority\x0b", list, others, b"\x41\x0b", list].concat())
+        };
+        for piece_bytes in 1..100 {
+            let (mut tables, mut bytes) = (Tables::new(0), fields(b"a:1,[::1]:2"));
+            bytes.chunks_mut(piece_bytes).for_each(|piece| tables.note_received(piece));
+            assert_eq!(bytes, fields(b"a:1,___1__2"));
         }
     }
 

@@ -64,18 +64,67 @@ async fn a_client_that_stops_reading_takes_little_memory_and_can_cancel() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn unread_frames_of_one_byte_end_their_stream_before_they_fill_the_gateway() {
-    let site = Site::new(None, Limits { buffer_bytes: 1 << 20, ..Limits::default() }).await;
+async fn unread_frames_of_one_byte_take_little_room_and_all_arrive() {
+    const NOTES: usize = 20_000;
+    let mut site = Site::new(None, Limits { buffer_bytes: 1 << 20, ..Limits::default() }).await;
     let (raw, _) = site.raw().await;
     let request = http::Request::post("http://gateway/notes.Notes/Chat");
     let request = request.header("content-type", "application/grpc").body(()).unwrap();
     let (response, mut body) = raw.0.ready().await.unwrap().send_request(request, false).unwrap();
     let mut response = response.await.unwrap().into_body();
+    let release = site.puts.recv().await.unwrap();
     body.send_data(vec![0; 400_000].into(), false).unwrap();
-    (0..100_000).for_each(|_| _ = body.send_data(Bytes::from_static(&[0]), false));
+    (0..NOTES * EMPTY_NOTE.len()).for_each(|_| _ = body.send_data(Bytes::from_static(&[0]), false));
+    assert!(settled(|| buffer_bytes(&site)).await < 700_000);
+
+    drop(release);
+    // The last frames must come out although nothing follows them.
+    let mut bytes_left = 400_000 + NOTES * EMPTY_NOTE.len();
+    while bytes_left > 0 {
+        let data = response.data().await.expect("the stream goes on").unwrap();
+        response.flow_control().release_capacity(data.len()).unwrap();
+        bytes_left -= data.len();
+    }
+    body.send_data(Bytes::new(), true).unwrap();
     let trailers = poll_fn(|context| response.poll_trailers(context)).await.unwrap().unwrap();
-    assert_eq!(Code::from_bytes(trailers["grpc-status"].as_bytes()), Code::ResourceExhausted);
+    assert_eq!(Code::from_bytes(trailers["grpc-status"].as_bytes()), Code::Ok);
     wait_until("all is given back", || buffer_bytes(&site) == 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn downloads_that_are_not_read_leave_room_for_calls_and_for_another_download() {
+    const LIMIT_BYTES: usize = 4 << 20;
+    let site = Site::new(None, Limits { buffer_bytes: LIMIT_BYTES, ..Limits::default() }).await;
+    let (mut reader, mut open) =
+        (site.client(None).follow(note(0)).await.unwrap().into_inner(), vec![]);
+    for _ in 0..24 {
+        let (raw, _) = site.raw().await;
+        let response = raw.call("/notes.Notes/Follow", crate::NO_HEADER, EMPTY_NOTE).await;
+        assert_eq!(status_of(&response).code(), Code::Ok);
+        open.push((raw, response));
+    }
+    assert!(settled(|| buffer_bytes(&site)).await < LIMIT_BYTES / 4 * 3);
+    site.client(None).get(note(100_000)).await.unwrap();
+    for _ in 0..100 {
+        assert!(reader.message().await.unwrap() == Some(note(1 << 16)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_streams_status_follows_a_whole_message() {
+    let site = Site::new(None, Limits::default()).await;
+    let (raw, _) = site.raw().await;
+    let mut body = raw.call("/notes.Notes/Follow", crate::NO_HEADER, EMPTY_NOTE).await.into_body();
+    settled(|| buffer_bytes(&site)).await;
+    tokio::task::block_in_place(|| site._host.drain(Duration::ZERO));
+    let mut bytes = Vec::new();
+    while let Some(data) = body.data().await.transpose().unwrap() {
+        body.flow_control().release_capacity(data.len()).unwrap();
+        bytes.extend(data);
+    }
+    let message_bytes = 5 + u32::from_be_bytes(bytes[1..5].try_into().unwrap()) as usize;
+    assert_eq!(bytes.len() % message_bytes, 0);
+    assert_ne!(body.trailers().await.unwrap().unwrap()["grpc-status"], "0");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -129,5 +178,17 @@ async fn a_gateway_that_stops_ends_its_streams_with_a_status() {
     let mut echoes = site.client(None).chat(stream::pending()).await.unwrap().into_inner();
     site.stop.take();
     let status = echoes.message().await.unwrap_err();
+    assert!(status.code() == Code::Internal && status.message().contains("closing"), "{status}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_that_has_had_no_headers_is_not_called_late_when_its_gateway_stops() {
+    let limits = Limits { drain: Duration::from_millis(100), ..Limits::default() };
+    let mut site = Site::new(None, limits).await;
+    let mut client = site.client(None);
+    let follow = tokio::spawn(async move { client.follow(note(1)).await.map(drop) });
+    let _release = site.puts.recv().await.unwrap();
+    site.stop.take();
+    let status = follow.await.unwrap().unwrap_err();
     assert!(status.code() == Code::Internal && status.message().contains("closing"), "{status}");
 }

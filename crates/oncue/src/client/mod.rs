@@ -96,7 +96,8 @@ impl Client {
 
     pub(crate) fn nested(&self, deadline: Time, priority: u8, trace: Option<Arc<Trace>>) -> Self {
         Self {
-            timeout: self.timeout.or(Some(TIMEOUT_MAX)),
+            // A stream may have no deadline to stand in for the default timeout.
+            timeout: self.timeout.or((deadline != Time::NEVER).then_some(TIMEOUT_MAX)),
             deadline: deadline.min(self.deadline),
             class: PageClass::of(priority),
             priority: Some(priority),

@@ -34,6 +34,8 @@ pub(super) struct Table {
     by_peer: HashMap<u64, usize>,
     pub(super) stats: StreamStats,
     pub(super) is_closed: bool,
+    /// The write handlers that have started and have not returned.
+    pub(super) writes: usize,
 }
 
 impl Table {
@@ -133,8 +135,7 @@ impl Served {
             (question, state.unstarted.take_if(|_| state.callee.flow.stopped().is_none()))
         });
         if let Some((handler, is_write)) = unstarted {
-            self.table.lock().stats.started += 1;
-            tokio::spawn(Running(Arc::clone(&self)).run(handler, is_write));
+            tokio::spawn(Running::new(&self, is_write).run(handler));
         }
         let answer = poll_fn(|context| {
             self.step(|state| {
@@ -222,10 +223,18 @@ impl Pipe for Served {
 }
 
 /// A handler's task. If tokio drops that, the stream still ends.
-struct Running(Arc<Served>);
+struct Running(Arc<Served>, bool);
 
 impl Running {
-    async fn run(self, handler: Streaming, is_write: bool) {
+    fn new(served: &Arc<Served>, is_write: bool) -> Self {
+        let mut table = served.table.lock();
+        table.stats.started += 1;
+        table.writes += usize::from(is_write);
+        Self(Arc::clone(served), is_write)
+    }
+
+    async fn run(self, handler: Streaming) {
+        let is_write = self.1;
         let has_sent = || self.0.state.lock().callee.flow.has_written();
         let was_granted = || self.0.rights.as_ref().is_some_and(|it| it.has_granted_writing());
         let answer = async {
@@ -261,6 +270,7 @@ impl Drop for Running {
     fn drop(&mut self) {
         let end = End::of(Err(StreamError::Lost(Loss::Stopping).into()));
         self.0.step(|state| state.callee.flow.close(end));
+        self.0.table.lock().writes -= usize::from(self.1);
     }
 }
 

@@ -72,6 +72,11 @@ impl Streams {
         self.table.lock().is_closed = true;
     }
 
+    /// How many write handlers are running. Those go on when their streams stop.
+    pub(crate) fn writes(&self) -> usize {
+        self.table.lock().writes
+    }
+
     pub(crate) fn stop_all(&self) {
         let open = self.table.lock().all();
         open.iter().for_each(|it| it.stop(StreamError::Lost(Loss::Stopping)));

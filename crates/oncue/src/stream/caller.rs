@@ -1,14 +1,16 @@
 //! Which calls a stream's caller makes, once its stream has a host.
 //!
-//! One pull is always open. It brings the callee's bytes and credit, and shows each side that the
-//! other is alive. A call that fails is made again, until the callee has long been silent.
+//! A pull waits for the callee's bytes and credit. A call that is known to carry many bytes needs a
+//! place in its path's [window](super::Window). When nothing else has been answered for a while, an
+//! empty call shows each side that the other is alive. A call that fails is made again, until the
+//! callee has long been silent.
 //!
 //! If the handler declines, the stream is left with no host, and can start again at another.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::flow::{Flow, ROOM_MAX, ROOM_MIN, SEGMENT_BYTES_MAX};
+use super::flow::{Flow, ROOM_MAX, ROOM_MIN, SEGMENT_BYTES_MAX, SEGMENT_COST};
 use super::wire::{Parcel, Pull, Token};
 use super::{Loss, PATIENCE, StreamError};
 use crate::Time;
@@ -26,13 +28,23 @@ const PAUSE_PARTS: u32 = 64;
 const CALLS_MAX: usize = ROOM_MAX / SEGMENT_BYTES_MAX;
 /// Beyond this many open pushes, bytes wait for company unless there are many.
 const SHORT_PUSHES_MAX: usize = 2;
+/// A call of up to so many bytes needs no place in a window, so conversations wait for no bulk.
+const LIGHT_BYTES_MAX: usize = 4 << 10;
+/// How much later than the longest wait an open pull's answer may be, before an empty call is made.
+const PULL_LATENESS: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Up,
+    Down,
+}
 
 /// What a call is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Pull(u64),
     Push(u64),
-    /// It only gives credit.
+    /// It only gives credit, and shows that its caller is alive.
     Receipt,
     Close,
 }
@@ -45,12 +57,15 @@ pub(crate) struct Errand {
     pub(crate) timeout: Duration,
     /// Calls have failed, so no overload may shed this one.
     pub(crate) is_urgent: bool,
+    /// What it has taken of a window.
+    pub(crate) load: Option<(Direction, usize)>,
 }
 
 impl Errand {
     fn close(token: Token, why: StreamError) -> Self {
         let parcel = Parcel { token: Some(token), ..Parcel::reset(why) };
-        Self { token, purpose: Purpose::Close, parcel, timeout: SLACK_MAX, is_urgent: true }
+        let purpose = Purpose::Close;
+        Self { token, purpose, parcel, timeout: SLACK_MAX, is_urgent: true, load: None }
     }
 }
 
@@ -79,6 +94,8 @@ pub(crate) struct Caller {
     /// The credit that has been sent, in calls that have not failed.
     credit_told: u64,
     heard_at: Time,
+    /// When it last heard, or made an empty call because it had not.
+    checked_at: Time,
     /// When a segment last came, and how long before that the previous one did.
     fed_at: Time,
     gap: Duration,
@@ -102,6 +119,7 @@ impl Caller {
             pushes: 0,
             failed_pushes: BTreeSet::new(),
             heard_at: Time::NEVER,
+            checked_at: Time::NEVER,
             fed_at: Time::NEVER,
             gap: Duration::ZERO,
             slack: SLACK_MIN,
@@ -112,7 +130,7 @@ impl Caller {
     /// Says that a host has given the stream a place.
     pub(crate) fn on_opened(&mut self, now: Time, token: Token, moves_until: Time) {
         (self.token, self.heard_at, self.fed_at) = (Some(token), now, now);
-        self.moves_until = moves_until;
+        (self.checked_at, self.moves_until) = (now, moves_until);
     }
 
     pub(crate) fn has_host(&self) -> bool {
@@ -125,7 +143,13 @@ impl Caller {
     }
 
     /// Ask until there is none, whenever anything has changed. Each must be [ended](Self::on_end).
-    pub(crate) fn poll_errand(&mut self, now: Time) -> Option<Errand> {
+    ///
+    /// `take_place` asks a window for so many bytes, and gives the time that they need.
+    pub(crate) fn poll_errand(
+        &mut self,
+        now: Time,
+        mut take_place: impl FnMut(Direction, usize) -> Option<Duration>,
+    ) -> Option<Errand> {
         if let Some(token) = self.declined.take() {
             return Some(Errand::close(token, StreamError::Ended));
         }
@@ -138,44 +162,85 @@ impl Caller {
             return None;
         }
         let receipt = self.flow.inbox.receipt();
-        let (mut parcel, mut timeout) = (Parcel::default(), self.slack);
-        let purpose = if let Some(number) = self.next_push() {
+        let (mut parcel, mut timeout, mut load) = (Parcel::default(), self.slack, None);
+        let mut is_urgent = self.paused_until.is_some();
+        let mut may_carry = |direction, bytes| {
+            bytes <= LIGHT_BYTES_MAX
+                || take_place(direction, bytes)
+                    .map(|time| (timeout, load) = (timeout + time, Some((direction, bytes))))
+                    .is_some()
+        };
+        let purpose = if let Some(number) = self.next_push(&mut may_carry) {
             (parcel.segment, self.pushes) =
                 (self.flow.outbox.segment(number).cloned(), self.pushes + 1);
             Purpose::Push(number)
-        } else if let Some(number) = self.next_pull() {
-            let (wait, credit_seen) = (self.wait(now), self.flow.outbox.credit());
+        } else if let Some((number, wait)) = self.next_pull(now, &mut may_carry) {
+            let credit_seen = self.flow.outbox.credit();
             parcel.pull = Some(Pull { number, wait_us: wait.as_micros() as u32, credit_seen });
             timeout += wait;
             self.pulls.insert(number);
             Purpose::Pull(number)
-        } else if self.flow.inbox.has_news(self.credit_told) {
+        } else if now >= self.check_at() {
+            (self.checked_at, timeout, is_urgent) = (now, SLACK_MAX, true);
+            Purpose::Receipt
+        } else if self.has_credit_to_tell() {
             Purpose::Receipt
         } else {
             return None;
         };
         (parcel.token, parcel.receipt, self.credit_told) = (Some(token), receipt, receipt.credit);
-        Some(Errand { token, purpose, parcel, timeout, is_urgent: self.paused_until.is_some() })
+        Some(Errand { token, purpose, parcel, timeout, is_urgent, load })
     }
 
-    fn next_push(&mut self) -> Option<u64> {
+    /// If no pull is open, the next brings it soon enough. But a failed call is made again.
+    fn has_credit_to_tell(&self) -> bool {
+        (!self.pulls.is_empty() || self.credit_told == 0)
+            && self.flow.inbox.has_news(self.credit_told)
+    }
+
+    fn next_push(&mut self, mut may_carry: impl FnMut(Direction, usize) -> bool) -> Option<u64> {
         let outbox = &mut self.flow.outbox;
-        while let Some(number) = self.failed_pushes.pop_first() {
-            if outbox.segment(number).is_some() {
+        while let Some(&number) = self.failed_pushes.first() {
+            let segment = outbox.segment(number);
+            if segment.is_some_and(|it| !may_carry(Direction::Up, it.len())) {
+                return None;
+            }
+            self.failed_pushes.pop_first();
+            if segment.is_some() {
                 return Some(number);
             }
         }
-        let is_long = outbox.next_bytes() >= 2 * ROOM_MIN;
-        let may_push = self.pushes < if is_long { CALLS_MAX } else { SHORT_PUSHES_MAX };
+        let bytes = outbox.next_bytes();
+        let pushes_max = if bytes >= 2 * ROOM_MIN { CALLS_MAX } else { SHORT_PUSHES_MAX };
+        let may_push = self.pushes < pushes_max && may_carry(Direction::Up, bytes);
         may_push.then(|| outbox.cut().map(|it| it.number)).flatten()
     }
 
-    /// Beyond the first, it pulls only what the callee has, and what there is room for.
-    fn next_pull(&self) -> Option<u64> {
+    /// Gives a segment's number, and how long to wait for it. Beyond the first, it pulls only what
+    /// the callee has, and what there is room for. A pull that is in a window never waits.
+    fn next_pull(
+        &self,
+        now: Time,
+        mut may_carry: impl FnMut(Direction, usize) -> bool,
+    ) -> Option<(u64, Duration)> {
         let (inbox, first) = (&self.flow.inbox, self.flow.inbox.receipt().segments);
-        let room = inbox.free_bytes().div_ceil(SEGMENT_BYTES_MAX).min(CALLS_MAX);
-        let end = self.offered.min(first + room as u64).max(first + 1);
-        (first..end).find(|it| !self.pulls.contains(it) && !inbox.has(*it))
+        let missing = (first..self.offered.max(first + 1)).filter(|&it| !inbox.has(it));
+        let (before, number) =
+            missing.take(CALLS_MAX).enumerate().find(|(_, it)| !self.pulls.contains(it))?;
+        let room = inbox.free_bytes().checked_sub(before * (SEGMENT_BYTES_MAX + SEGMENT_COST))?;
+        if number >= self.offered && self.paused_until.is_none() {
+            Some((number, self.wait(now)))
+        } else if before > 0 && room <= SEGMENT_COST {
+            None
+        } else if inbox.awaits_its_reader() {
+            // It would bring all that the reader then makes room for, past the window. Only a
+            // writer that waits for credit needs it.
+            let is_needed = before == 0 && self.flow.outbox.lacks_credit();
+            is_needed.then(|| (number, self.wait(now)))
+        } else {
+            let bytes = room.min(SEGMENT_BYTES_MAX);
+            may_carry(Direction::Down, bytes).then_some((number, Duration::ZERO))
+        }
     }
 
     fn wait(&self, now: Time) -> Duration {
@@ -218,7 +283,7 @@ impl Caller {
     }
 
     fn on_answer(&mut self, now: Time, parcel: Parcel) {
-        (self.heard_at, self.paused_until) = (now, None);
+        (self.heard_at, self.checked_at, self.paused_until) = (now, now, None);
         if parcel.declines() && self.may_move() && now < self.moves_until {
             return self.leave_host();
         } else if parcel.segment.is_some() || now >= self.moves_until {
@@ -247,8 +312,8 @@ impl Caller {
 
     /// When it must next be [told the time](Self::on_time).
     pub(crate) fn next_time(&self, now: Time) -> Time {
-        let resume_at = self.paused_until.filter(|&it| it > now).unwrap_or(Time::NEVER);
-        self.deadline.min(self.give_up_at()).min(resume_at)
+        let call_at = self.paused_until.filter(|&it| it > now).unwrap_or(self.check_at());
+        self.deadline.min(self.give_up_at()).min(call_at)
     }
 
     pub(crate) fn on_time(&mut self, now: Time) {
@@ -257,6 +322,11 @@ impl Caller {
         } else if now >= self.give_up_at() {
             self.flow.stop(StreamError::Lost(Loss::Silent));
         }
+    }
+
+    fn check_at(&self) -> Time {
+        let lateness = if self.pulls.is_empty() { Duration::ZERO } else { PULL_LATENESS };
+        if self.token.is_some() { self.checked_at + WAIT_MAX + lateness } else { Time::NEVER }
     }
 
     fn give_up_at(&self) -> Time {

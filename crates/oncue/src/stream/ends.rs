@@ -104,7 +104,16 @@ impl ByteReceiver {
 
     /// The next bytes. After the last it always gives the same end or error.
     pub fn poll_chunk(&mut self, context: &Context<'_>) -> Poll<Result<Chunk, StreamError>> {
-        visit(&self.0, |flow| flow.poll_read(context))
+        self.poll_chunk_within(context, usize::MAX)
+    }
+
+    /// The same, with no more than `bytes_max`, which must not be zero.
+    pub fn poll_chunk_within(
+        &mut self,
+        context: &Context<'_>,
+        bytes_max: usize,
+    ) -> Poll<Result<Chunk, StreamError>> {
+        visit(&self.0, |flow| flow.poll_read(context, bytes_max))
     }
 }
 

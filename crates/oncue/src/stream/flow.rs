@@ -115,11 +115,14 @@ impl Outbox {
 
     /// Whether it takes one more write, of any length. It grows only for bytes that have credit.
     fn has_room(&mut self) -> bool {
-        let may_leave = self.uncut_bytes < self.credit_left() + ROOM_MIN;
-        if may_leave && self.held_bytes() >= self.room.bytes && self.held_bytes() < 2 * ROOM_MAX {
+        // Short segments spend the reader's room on their cost. The two buffers together must still
+        // take what is promised, so this one makes up for that.
+        let lost = ((self.next_number() + 1) * SEGMENT_COST as u64).min(ROOM_MIN as u64) as usize;
+        let may_leave = self.uncut_bytes < self.credit_left() + ROOM_MIN + lost;
+        if may_leave && (self.room.bytes + lost..2 * ROOM_MAX).contains(&self.held_bytes()) {
             self.room.resize(self.held_bytes() + SEGMENT_BYTES_MAX);
         }
-        may_leave && self.held_bytes() < self.room.bytes
+        may_leave && self.held_bytes() < self.room.bytes + lost
     }
 
     pub(super) fn copy_in(&mut self, bytes: &[u8]) {
@@ -170,6 +173,10 @@ impl Outbox {
     /// The end alone needs no credit.
     pub(super) fn can_cut(&self) -> bool {
         self.next_bytes() > 0 || self.end.is_some() && self.uncut_bytes == 0
+    }
+
+    pub(super) fn lacks_credit(&self) -> bool {
+        self.uncut_bytes > 0 && self.credit_left() == 0
     }
 
     /// Makes the next segment, if there is anything to send.
@@ -284,6 +291,23 @@ impl Inbox {
 
     pub(super) fn free_bytes(&self) -> usize {
         (self.receipt().credit - self.arrived) as usize
+    }
+
+    /// Whether it has no room, and reading would make some.
+    pub(super) fn awaits_its_reader(&self) -> bool {
+        !self.unread.is_empty() && self.free_bytes() <= SEGMENT_COST
+    }
+
+    /// What is left of a segment keeps its part of the room. Its start is copied, so as not to keep
+    /// the whole of it.
+    fn read(&mut self, bytes_max: usize) -> Option<Bytes> {
+        let first = self.unread.front_mut()?;
+        if first.len() > bytes_max {
+            self.read += bytes_max as u64;
+            return Some(Bytes::copy_from_slice(&first.split_to(bytes_max)));
+        }
+        self.read += cost(first.len());
+        self.unread.pop_front()
     }
 
     pub(super) fn has(&self, number: u64) -> bool {
@@ -408,9 +432,12 @@ impl Flow {
         Ok(self.outbox.has_room())
     }
 
-    pub(super) fn poll_read(&mut self, context: &Context<'_>) -> Poll<Result<Chunk, StreamError>> {
-        if let Some(data) = self.inbox.unread.pop_front() {
-            self.inbox.read += cost(data.len());
+    pub(super) fn poll_read(
+        &mut self,
+        context: &Context<'_>,
+        bytes_max: usize,
+    ) -> Poll<Result<Chunk, StreamError>> {
+        if let Some(data) = self.inbox.read(bytes_max) {
             Poll::Ready(Ok(Chunk::Data(data)))
         } else if let Some(end) = &self.inbox.end {
             Poll::Ready(end.outcome().map(Chunk::End))

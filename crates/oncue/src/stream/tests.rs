@@ -50,7 +50,7 @@ impl Program {
         }
         while self.outcome.is_none()
             && now >= self.reads_from
-            && let Poll::Ready(chunk) = flow.poll_read(&context)
+            && let Poll::Ready(chunk) = flow.poll_read(&context, [3000, usize::MAX][self.read % 2])
         {
             match chunk {
                 Ok(Chunk::Data(data)) => {
@@ -96,6 +96,8 @@ struct World {
     declines: usize,
     waiting: Vec<(u64, Question)>,
     calls: u64,
+    /// Other streams fill the path's windows until then.
+    full_until: Time,
 }
 
 impl World {
@@ -118,6 +120,7 @@ impl World {
             declines: 0,
             waiting: Vec::new(),
             calls: 0,
+            full_until: Time::ZERO,
         }
     }
 
@@ -191,7 +194,7 @@ impl World {
             self.send(|| Event::Response(call, bytes.clone()));
         }
         while let Some(Errand { token, purpose, parcel, timeout, .. }) =
-            self.caller.poll_errand(now)
+            self.caller.poll_errand(now, |_, _| (now >= self.full_until).then_some(Duration::ZERO))
         {
             self.calls += 1;
             let (call, bytes) = (self.calls, parcel.encode());
@@ -296,6 +299,37 @@ fn readers_that_wait_for_an_hour_hold_their_writers_back_at_one_call_a_second() 
     assert!(world.calls < 3700, "{}", world.calls);
     world.run_for(HOUR);
     world.assert_all_came();
+}
+
+#[test]
+fn a_stream_that_waits_an_hour_for_its_path_carries_little_and_is_not_lost() {
+    for (seed, sizes) in (0..).zip([[0, 5_000_000], [5_000_000, 0], [5_000_000; 2]]) {
+        let mut world = World::new(seed, 0.01, sizes, 1 << 30);
+        world.full_until = Time::ZERO + HOUR;
+        world.run_for(HOUR - Duration::from_secs(1));
+        assert!(world.programs.iter().all(|it| it.read < 1_000_000), "seed {seed}");
+        assert!(world.calls < 4000, "{}", world.calls);
+        world.run_for(HOUR);
+        world.assert_all_came();
+    }
+}
+
+#[test]
+fn the_first_64_kib_fit_unread_however_short_their_segments_are() {
+    for piece_bytes in [1, 100, 5000] {
+        let mut world = World::new(0, 0.0, [usize::MAX; 2], 0);
+        for program in &mut world.programs {
+            (program.reads_from, program.writes_from) = (Time::NEVER, Time::NEVER);
+        }
+        let context = Context::from_waker(Waker::noop());
+        for _ in 0..(64 << 10) / piece_bytes {
+            for flow in [&mut world.caller.flow, &mut world.callee.as_mut().unwrap().flow] {
+                assert_eq!(flow.poll_room(&context), Poll::Ready(Ok(())), "{piece_bytes}");
+                flow.write(|outbox| outbox.move_in(vec![0; piece_bytes])).unwrap();
+            }
+            world.run_for(Duration::from_millis(2));
+        }
+    }
 }
 
 #[test]

@@ -383,6 +383,19 @@ async fn a_stream_opens_only_at_its_shard_and_follows_a_change_of_shards() {
     drop(mirrored(&pair).await);
 }
 
+#[tokio::test]
+async fn a_stream_follows_a_change_of_shards_beside_a_dead_replica() {
+    let (mut pair, dead) = (Pair::new(mirror()), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let _serving = Serving::new(pair.server.address(), "test", 2, BTreeSet::from([1]));
+    let old = pair.client.shard(&[pair.server.address(), dead.local_addr().unwrap()]).unwrap();
+    let right = pair.shard.clone().asking_for(Part::new("test", 2, 1));
+    let old = old.asking_for(Part::new("test", 2, 0));
+    pair.shard = old.rerouted_by(move |_| Reroute::To(right.clone()));
+    for _ in 0..10 {
+        drop(mirrored(&pair).await);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_drain_takes_no_new_stream_lets_open_ones_end_and_tells_the_rest() {
     let pair = Arc::new(Pair::new(mirror()));
@@ -403,4 +416,58 @@ async fn a_drain_takes_no_new_stream_lets_open_ones_end_and_tells_the_rest() {
     assert_eq!([receiver.recv().await, receiver.recv().await], [Ok(Some(pattern(2))), Ok(None)]);
     assert_eq!(endless.1.recv().await, Err(StreamError::Lost(Loss::Stopping)));
     assert!(drain.join().unwrap());
+}
+
+/// Its write handler says when its stream has stopped, and then goes on until it is released.
+fn slow_to_save(stopped: UnboundedSender<tokio::sync::oneshot::Sender<()>>) -> Service {
+    echo().handle_stream(UPLOAD, move |_, mut requests, mut responses| {
+        let stopped = stopped.clone();
+        async move {
+            responses.send(1).await?;
+            assert!(requests.recv().await.is_err());
+            let (release, released) = tokio::sync::oneshot::channel();
+            stopped.send(release).unwrap();
+            let _ = released.await;
+            Ok(())
+        }
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_is_not_drained_while_a_write_streams_handler_runs() {
+    let (stopped, mut releases) = unbounded_channel();
+    let pair = Pair::new(slow_to_save(stopped));
+    let (_sender, mut receiver) = pair.client.open(&pair.shard, UPLOAD);
+    assert_eq!(receiver.recv().await, Ok(Some(1)));
+    assert!(!pair.server.drain(Duration::from_millis(500)));
+    drop(releases.recv().await);
+    assert!(pair.server.drain(PATIENCE));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_attached_service_does_not_return_while_a_write_streams_handler_runs() {
+    if is_in_own_process() {
+        let (site, (stopped, mut releases)) = (Site::new(config()), unbounded_channel());
+        let (attachment, serving) = site.attach(slow_to_save(stopped));
+        let (_sender, mut receiver) = site.pair.client.open(&site.pair.shard, UPLOAD);
+        assert_eq!(receiver.recv().await, Ok(Some(1)));
+        attachment.stop();
+        let release = releases.recv().await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(!serving.is_finished());
+        drop(release);
+        serving.join().unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_calls_of_a_stream_with_no_deadline_have_the_default_timeout() {
+    let pair = Pair::new(echo().handle_stream(COUNT, async |context, _, mut responses| {
+        for client in [context.client(), context.client_sparing(Duration::from_millis(1))] {
+            responses.send(client.timeout().as_millis() as u64).await?;
+        }
+        Ok(())
+    }));
+    let mut timeouts = pair.client.open_with(&pair.shard, COUNT, 0).await.unwrap();
+    assert_eq!([timeouts.recv().await, timeouts.recv().await], [Ok(Some(20)), Ok(Some(20))]);
 }

@@ -3,6 +3,7 @@
 //! No task drives it. Whoever changes anything makes the next calls: the program as it reads and
 //! writes, and a core as a call ends.
 
+mod path;
 mod search;
 
 use std::sync::Arc;
@@ -12,9 +13,12 @@ use oncue_sched::STREAM_METHODS;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+use self::path::Path;
 use self::search::Search;
 use super::{Alarm, Client, Shard};
-use crate::stream::{BUDGET, Caller, Errand, Flow, Miss, Open, Parcel, Pipe, Purpose, Token};
+use crate::stream::{
+    BUDGET, Caller, Direction, Errand, Flow, Miss, Open, Parcel, Pipe, Purpose, Token,
+};
 use crate::{
     Buffer, ByteReceiver, ByteSender, ErrorKind, Loss, Outcome, RawMethod, Receiver, Refusal,
     Sender, Sink, StreamError, StreamMethod, Time,
@@ -73,7 +77,7 @@ impl Client {
             Self { deadline: Time::NEVER, may_hedge: false, may_retry: false, ..self.clone() };
         let caller = Caller::new(self.deadline, Flow::new(&BUDGET));
         let calling = Arc::new(Calling {
-            state: Mutex::new(State { caller, host: None, search: None }),
+            state: Mutex::new(State { caller, host: None, search: None, turns: <_>::default() }),
             alarm: Alarm::new(self),
             // One span stands for the stream.
             client: Self { trace: None, ..client.clone() },
@@ -100,9 +104,20 @@ struct Calling {
 struct State {
     caller: Caller,
     /// The last that has given the stream a place.
-    host: Option<Shard>,
+    host: Option<(Shard, Arc<Path>)>,
     /// What has found that host, for as long as its handler's decline would need another.
     search: Option<Box<Search>>,
+    /// In its path's two windows.
+    turns: [Turn; 2],
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Turn {
+    #[default]
+    Unasked,
+    Awaited,
+    /// It lasts for one step.
+    Come,
 }
 
 impl Calling {
@@ -110,8 +125,20 @@ impl Calling {
         let mut state = self.state.lock();
         let now = crate::now();
         change(&mut state, now);
-        let State { caller, host, search } = &mut *state;
-        let errands: SmallVec<[_; 2]> = std::iter::from_fn(|| caller.poll_errand(now)).collect();
+        let State { caller, host, search, turns } = &mut *state;
+        let mut take_place = |direction: Direction, bytes| {
+            let turn = Some(&mut turns[direction as usize]).filter(|it| **it != Turn::Awaited)?;
+            let mut window = host.as_ref()?.1.windows[direction as usize].lock();
+            let time = window.take(bytes, std::mem::take(turn) == Turn::Come);
+            if time.is_none() {
+                window.wait(bytes, Arc::downgrade(self));
+                *turn = Turn::Awaited;
+            }
+            time
+        };
+        let errands: SmallVec<[_; 2]> =
+            std::iter::from_fn(|| caller.poll_errand(now, &mut take_place)).collect();
+        turns.iter_mut().filter(|it| **it == Turn::Come).for_each(|it| *it = Turn::Unasked);
         let host = host.as_ref().filter(|_| !errands.is_empty()).cloned();
         let (has_host, may_move) = (caller.has_host(), caller.may_move());
         let search = search.take_if(|_| !has_host || !may_move);
@@ -119,7 +146,11 @@ impl Calling {
         let wakers = caller.flow.take_wakers();
         drop(state);
         for errand in errands {
-            self.run(host.as_ref().expect("a stream makes no call until it has a host"), errand);
+            self.run(
+                host.as_ref().expect("a stream makes no call until it has a host"),
+                errand,
+                now,
+            );
         }
         wakers.for_each(|it| it.wake());
         match next_time {
@@ -137,13 +168,15 @@ impl Calling {
         self.step(|it, _| it.caller.flow.stop(why));
     }
 
-    fn run(self: &Arc<Self>, host: &Shard, errand: Errand) {
-        let Errand { token, purpose, parcel, timeout, is_urgent } = errand;
+    fn run(self: &Arc<Self>, (host, path): &(Shard, Arc<Path>), errand: Errand, now: Time) {
+        let Errand { token, purpose, parcel, timeout, is_urgent, load } = errand;
         let priority = if is_urgent { Some(u8::MAX) } else { self.client.priority };
         let client = Client { timeout: Some(timeout), priority, ..self.client.clone() };
         // A pull may wait, so what the transport learns of its times must not count for the others.
         let method = if matches!(purpose, Purpose::Pull(_)) { self.pull } else { self.push };
-        let sent = Arc::new(Sent(Arc::clone(self), (token, purpose)));
+        let path = Arc::clone(path);
+        let load = load.map(|(direction, bytes)| Load { path, direction, bytes, taken_at: now });
+        let sent = Arc::new(Sent(Arc::clone(self), (token, purpose), load));
         client.start(host, method, parcel.encode(), sent, 0);
     }
 }
@@ -159,7 +192,26 @@ impl Pipe for Calling {
 }
 
 /// A push or a pull that is on its way.
-struct Sent(Arc<Calling>, (Token, Purpose));
+struct Sent(Arc<Calling>, (Token, Purpose), Option<Load>);
+
+/// Its place in a window.
+struct Load {
+    path: Arc<Path>,
+    direction: Direction,
+    bytes: usize,
+    taken_at: Time,
+}
+
+impl Load {
+    fn give_back(&self, was_answered: bool) {
+        let window = &self.path.windows[self.direction as usize];
+        window.lock().give_back(self.bytes, crate::now() - self.taken_at, was_answered);
+        let next_turn = || window.lock().next_turn();
+        for calling in std::iter::from_fn(next_turn).filter_map(|it| it.upgrade()) {
+            calling.step(|it, _| it.turns[self.direction as usize] = Turn::Come);
+        }
+    }
+}
 
 impl Sink for Sent {
     fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
@@ -179,9 +231,10 @@ impl Sink for Sent {
             Outcome::Busy(Refusal::Stopped) => Err(lost(Loss::Stopping)),
             Outcome::Busy(_) | Outcome::Timeout => Err(Miss::Passing),
         };
+        self.2.iter().for_each(|load| load.give_back(end.is_ok()));
         self.0.step(|it, now| {
             // Its host may not have heard.
-            let has_moved = !self.0.is_read && it.host.as_ref().is_some_and(Shard::is_retired);
+            let has_moved = !self.0.is_read && it.host.as_ref().is_some_and(|it| it.0.is_retired());
             it.caller.on_end(now, self.1, if has_moved { Err(lost(Loss::Moved)) } else { end });
         });
     }

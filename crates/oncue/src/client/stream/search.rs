@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prost::Message;
 
-use super::Calling;
+use super::{Calling, Path};
 use crate::client::{Client, Reroute, Shard};
 use crate::stream::{Open, Opened, PATIENCE};
 use crate::{Buffer, ErrorKind, Loss, Outcome, RawMethod, Refusal, Sink, StreamError, Time};
@@ -18,6 +18,12 @@ use crate::{Buffer, ErrorKind, Loss, Outcome, RawMethod, Refusal, Sink, StreamEr
 /// What each replica is given in the first round. Each further round gives four times as long.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(50);
 const ROUNDS_MAX: u32 = 4;
+/// There is no other to leave a lone replica for. Short timeouts would only have it take a burst of
+/// new streams for an overload.
+const LONE_FIRST_ROUND: u32 = 2;
+/// After an overload has refused it, a stream waits for up to as long as it has tried, within these.
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// How often a stream asks for its new shard, while its service's shard count changes.
 const REROUTE_GAP: Duration = Duration::from_millis(5);
 
@@ -36,8 +42,15 @@ pub(super) struct Search {
     replicas: Vec<Shard>,
     /// The most telling of this round's refusals.
     refusal: Option<StreamError>,
-    /// Whether more time might have changed one of them.
-    was_late: bool,
+    hopes: Hopes,
+}
+
+/// What might change one of a round's refusals.
+#[derive(Default)]
+struct Hopes {
+    longer_timeout: bool,
+    later_try: bool,
+    new_shard: bool,
 }
 
 impl Search {
@@ -49,7 +62,7 @@ impl Search {
         deadline: Time,
     ) {
         let (shard, started_at, replicas) = (shard.clone(), crate::now(), Vec::new());
-        let (round, refusal, was_late) = (0, None, false);
+        let (round, refusal, hopes) = (0, None, Hopes::default());
         Self {
             calling,
             client,
@@ -60,7 +73,7 @@ impl Search {
             round,
             replicas,
             refusal,
-            was_late,
+            hopes,
         }
         .begin_round();
     }
@@ -70,13 +83,22 @@ impl Search {
         let Ok(replicas) = alone.collect() else {
             return self.calling.stop(StreamError::Busy(Refusal::Unreachable));
         };
-        (self.replicas, self.refusal, self.was_late) = (replicas, None, false);
+        (self.replicas, self.refusal, self.hopes) = (replicas, None, Hopes::default());
+        if self.replicas.len() == 1 {
+            self.round = self.round.max(LONE_FIRST_ROUND);
+        }
         let first = self.shard.0.choose(crate::now(), self.open.0.id.service, rand::random());
         self.replicas.rotate_left(first + 1);
         if self.replicas.len() > 1 && self.replicas.iter().any(Shard::is_silent) {
             // Only a call to the whole shard pings a silent replica, and finds that it is back.
             let (client, push) = (&self.calling.client, self.calling.push);
-            client.start(&self.shard, push, Buffer::new(), Arc::new(Step(None.into())), 0);
+            client.start(
+                &self.shard,
+                push,
+                Buffer::new(),
+                Arc::new(Step(None.into(), Self::on_outcome)),
+                0,
+            );
         }
         self.ask();
     }
@@ -93,18 +115,21 @@ impl Search {
         let replica = Shard(Arc::clone(&replica.0), self.shard.1, None, None);
         let client = self.client.with_timeout(FIRST_TIMEOUT * 4u32.pow(self.round));
         let (client, method) = (client.with_deadline(self.started_at + PATIENCE), *method);
-        client.start(&replica, method, request.into(), Arc::new(Step(Some(self).into())), 0);
+        let step = Arc::new(Step(Some(self).into(), Self::on_outcome));
+        client.start(&replica, method, request.into(), step, 0);
     }
 
     fn on_outcome(mut self, outcome: Outcome<Buffer>) {
-        let Some(replica) = self.replicas.pop() else { return self.reroute() };
+        let replica = self.replicas.pop().expect("it was being asked");
         let refusal = match outcome {
             Outcome::Response(Ok(body)) => match Opened::decode(&body[..]) {
                 Ok(Opened { token: Some(token) }) => {
                     return Arc::clone(&self.calling).step(|state, now| {
                         state.caller.on_opened(now, token, self.started_at + PATIENCE);
                         let replica = Shard(replica.0, None, None, self.shard.3.clone());
-                        (state.host, state.search) = (Some(replica), Some(Box::new(self)));
+                        let path = Path::find((replica.addresses().next(), self.open.0.id.service));
+                        (state.host, state.turns) = (Some((replica, path)), <_>::default());
+                        state.search = Some(Box::new(self));
                     });
                 }
                 Ok(Opened { token: None }) => StreamError::TooMany,
@@ -126,8 +151,11 @@ impl Search {
     }
 
     pub(super) fn on_refusal(mut self, refusal: StreamError) {
-        self.was_late |=
-            matches!(refusal, StreamError::Busy(Refusal::Unreachable | Refusal::Deadline));
+        if let StreamError::Busy(why) = refusal {
+            self.hopes.longer_timeout |= matches!(why, Refusal::Unreachable | Refusal::Deadline);
+            self.hopes.later_try |= matches!(why, Refusal::Overloaded | Refusal::CallerOverloaded);
+            self.hopes.new_shard |= why == Refusal::Declined;
+        }
         // Another service may have taken one replica's address.
         if self.refusal.is_none() || !matches!(refusal, StreamError::Error(_)) {
             self.refusal = Some(refusal);
@@ -136,45 +164,49 @@ impl Search {
     }
 
     fn end_round(mut self) {
-        self.round += 1;
-        if self.refusal == Some(StreamError::Busy(Refusal::Declined)) && self.shard.2.is_some() {
-            self.reroute();
-        } else if self.was_late && self.round < ROUNDS_MAX {
-            self.begin_round();
-        } else {
-            self.give_up();
-        }
-    }
-
-    fn reroute(mut self) {
         let (now, router) = (crate::now(), self.shard.2.as_ref());
-        let router = router.filter(|_| now < self.started_at + PATIENCE);
+        let router = router.filter(|_| self.hopes.new_shard && now < self.started_at + PATIENCE);
         match router.map(|it| it(now - self.started_at)) {
             Some(Reroute::To(shard)) => {
                 (self.shard, self.round) = (shard, 0);
                 self.begin_round();
             }
-            Some(Reroute::Wait) => {
-                let (client, calling) = (self.client.clone(), Arc::clone(&self.calling));
-                if !client.start_timer(now + REROUTE_GAP, Arc::new(Step(Some(self).into())), 0) {
-                    calling.stop(StreamError::Busy(Refusal::Stopped));
-                }
-            }
-            Some(Reroute::End) | None => self.give_up(),
+            Some(Reroute::Wait) => self.wait_until(now + REROUTE_GAP, |it, _| it.end_round()),
+            Some(Reroute::End) | None => self.try_again(now),
         }
     }
 
-    fn give_up(self) {
-        self.calling.stop(self.refusal.expect("a round has ended"));
+    fn try_again(mut self, now: Time) {
+        let pause = (now - self.started_at).clamp(PAUSE_MIN, PAUSE_MAX);
+        let resume_at = now + pause.mul_f32(rand::random_range(0.5..1.0));
+        // It ends as refused, and not as late, which would say that it may have run.
+        let has_time = resume_at + FIRST_TIMEOUT < self.deadline.min(self.started_at + PATIENCE);
+        if self.hopes.later_try && has_time {
+            self.wait_until(resume_at, |it, _| it.begin_round());
+        } else if self.hopes.longer_timeout && self.round + 1 < ROUNDS_MAX {
+            self.round += 1;
+            self.begin_round();
+        } else {
+            self.calling.stop(self.refusal.expect("a round has ended"));
+        }
+    }
+
+    fn wait_until(self, at: Time, then: Then) {
+        let (client, calling) = (self.client.clone(), Arc::clone(&self.calling));
+        if !client.start_timer(at, Arc::new(Step(Some(self).into(), then)), 0) {
+            calling.stop(StreamError::Busy(Refusal::Stopped));
+        }
     }
 }
 
-/// A search that waits for a call, or for a timer if it is asking no replica.
-struct Step(Mutex<Option<Search>>);
+type Then = fn(Search, Outcome<Buffer>);
+
+/// A search that waits for a call or a timer.
+struct Step(Mutex<Option<Search>>, Then);
 
 impl Sink for Step {
     fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
         let search = self.0.lock().take();
-        search.into_iter().for_each(|it| it.on_outcome(outcome.clone()));
+        search.into_iter().for_each(|it| self.1(it, outcome.clone()));
     }
 }

@@ -1,21 +1,21 @@
 //! Where HTTP/2's frames begin, and what their heads say.
 
-pub(crate) const HEAD_BYTES: usize = 9;
-pub(crate) const KIND_AT: usize = 3;
+pub const HEAD_BYTES: usize = 9;
+pub const KIND_AT: usize = 3;
 
-pub(crate) const DATA: u8 = 0;
-pub(crate) const HEADERS: u8 = 1;
-pub(crate) const RESET: u8 = 3;
-pub(crate) const PING: u8 = 6;
-pub(crate) const GO_AWAY: u8 = 7;
-pub(crate) const CONTINUATION: u8 = 9;
+pub const DATA: u8 = 0;
+pub const HEADERS: u8 = 1;
+pub const RESET: u8 = 3;
+pub const PING: u8 = 6;
+pub const GO_AWAY: u8 = 7;
+pub const CONTINUATION: u8 = 9;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Head {
-    pub(crate) length: usize,
-    pub(crate) kind: u8,
-    pub(crate) flags: u8,
-    pub(crate) stream: u32,
+pub struct Head {
+    pub length: usize,
+    pub kind: u8,
+    pub flags: u8,
+    pub stream: u32,
 }
 
 impl From<[u8; HEAD_BYTES]> for Head {
@@ -26,9 +26,17 @@ impl From<[u8; HEAD_BYTES]> for Head {
     }
 }
 
+impl Head {
+    pub fn to_bytes(self) -> [u8; HEAD_BYTES] {
+        let ([_, high, middle, low], [a, b, c, d]) =
+            ((self.length as u32).to_be_bytes(), self.stream.to_be_bytes());
+        [high, middle, low, self.kind, self.flags, a, b, c, d]
+    }
+}
+
 /// Cuts one direction of a connection into frames.
 #[derive(Default)]
-pub(crate) struct Cutter {
+pub struct Cutter {
     next: [u8; HEAD_BYTES],
     next_bytes: usize,
     head: Head,
@@ -36,21 +44,21 @@ pub(crate) struct Cutter {
 }
 
 impl Cutter {
-    pub(crate) fn after(preface_bytes: usize) -> Self {
+    pub fn after(preface_bytes: usize) -> Self {
         Self { bytes_left: preface_bytes, ..Self::default() }
     }
 
     /// Of the payload that is passing.
-    pub(crate) fn bytes_left(&self) -> usize {
+    pub fn bytes_left(&self) -> usize {
         self.bytes_left
     }
 
-    pub(crate) fn is_between_frames(&self) -> bool {
+    pub fn is_between_frames(&self) -> bool {
         self.bytes_left == 0 && self.next_bytes == 0
     }
 
     /// Gives `hear` an empty piece as each frame begins, and then the pieces of its payload.
-    pub(crate) fn cut(&mut self, mut bytes: &[u8], mut hear: impl FnMut(Head, &[u8])) {
+    pub fn cut(&mut self, mut bytes: &[u8], mut hear: impl FnMut(Head, &[u8])) {
         while let [byte, rest @ ..] = bytes {
             if self.bytes_left > 0 {
                 let piece;
