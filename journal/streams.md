@@ -48,6 +48,10 @@ A place used to last until the caller's closing call, which the next stream's op
 - Calls have their opener's rank, and the top rank only after one has failed. With the top rank throughout, a bulk stream would have pages shed in its place. In one run of the test that overloads a service, 66 of 4,600 pushes and pulls were refused once, and the stream went on.
 - Handlers run on tokio. On the host's cores they would need a task with no request, which an attached service cannot have, and a tight loop would hold a core.
 
+## A full path, and memory
+
+[A page of its own](streams-under-load.md) has the window that a caller's streams share, and how frames and downloads are bounded.
+
 ## gRPC
 
 - tonic takes a request stream's `CANCELLED` for its end, so a handler would save half an upload. It gets `ABORTED`.

@@ -20,6 +20,17 @@ fn buffer_bytes(site: &Site) -> usize {
     line.unwrap().parse().unwrap()
 }
 
+async fn unread_download(site: &Site) -> h2::RecvStream {
+    let (raw, _) = site.raw().await;
+    let request = http::Request::post("http://gateway/notes.Notes/Follow");
+    let request = request.header("content-type", "application/grpc").body(()).unwrap();
+    let (response, mut body) = raw.0.ready().await.unwrap().send_request(request, false).unwrap();
+    body.send_data(EMPTY_NOTE.into(), true).unwrap();
+    let response = response.await.unwrap();
+    assert_eq!(status_of(&response).code(), Code::Ok);
+    response.into_body()
+}
+
 /// Returns once `count` has stood still.
 async fn settled(count: impl Fn() -> usize) -> usize {
     loop {
@@ -98,10 +109,7 @@ async fn downloads_that_are_not_read_leave_room_for_calls_and_for_another_downlo
     let (mut reader, mut open) =
         (site.client(None).follow(note(0)).await.unwrap().into_inner(), vec![]);
     for _ in 0..24 {
-        let (raw, _) = site.raw().await;
-        let response = raw.call("/notes.Notes/Follow", crate::NO_HEADER, EMPTY_NOTE).await;
-        assert_eq!(status_of(&response).code(), Code::Ok);
-        open.push((raw, response));
+        open.push(unread_download(&site).await);
     }
     assert!(settled(|| buffer_bytes(&site)).await < LIMIT_BYTES / 4 * 3);
     site.client(None).get(note(100_000)).await.unwrap();
@@ -112,9 +120,18 @@ async fn downloads_that_are_not_read_leave_room_for_calls_and_for_another_downlo
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lost_streams_status_follows_a_whole_message() {
-    let site = Site::new(None, Limits::default()).await;
-    let (raw, _) = site.raw().await;
-    let mut body = raw.call("/notes.Notes/Follow", crate::NO_HEADER, EMPTY_NOTE).await.into_body();
+    assert_only_whole_messages_come(Limits::default()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "known bug: a-status-follows-half-a-long-message"]
+async fn a_lost_streams_status_follows_a_whole_message_that_there_is_no_room_for() {
+    assert_only_whole_messages_come(Limits { buffer_bytes: 200_000, ..Limits::default() }).await;
+}
+
+async fn assert_only_whole_messages_come(limits: Limits) {
+    let site = Site::new(None, limits).await;
+    let mut body = unread_download(&site).await;
     settled(|| buffer_bytes(&site)).await;
     tokio::task::block_in_place(|| site._host.drain(Duration::ZERO));
     let mut bytes = Vec::new();

@@ -231,6 +231,31 @@ async fn an_open_stream_goes_on_while_its_service_is_overloaded() {
     flood.abort();
 }
 
+/// Streams need nothing of the slot that is overloaded, and only the service's cutoff refuses them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_that_an_overload_refuses_opens_when_that_has_passed() {
+    const WORK: Method<(), ()> = Method::write("test", "work");
+    let work = async |_, ()| {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        Ok(())
+    };
+    let config = Config { core_wait_max: Duration::from_millis(5), ..config() };
+    let pair = Pair::with(config, [mirror().handle_async(WORK, work).slots(1)]);
+    let (client, (refused, mut refusals)) =
+        (pair.client.with_timeout(Duration::from_millis(200)), unbounded_channel());
+    while refusals.try_recv().is_err() {
+        let (call, refused) = (client.call(&pair.shard, WORK, ()), refused.clone());
+        tokio::spawn(async move {
+            (call.await == Outcome::Busy(Refusal::Overloaded)).then(|| refused.send(()))
+        });
+        tokio::time::sleep(Duration::from_micros(100)).await;
+    }
+    let lowest = pair.client.with_class(oncue::PageClass::Background).with_page(0);
+    let (sender, mut receiver) = lowest.open(&pair.shard, MIRROR);
+    sender.finish();
+    assert_eq!(receiver.recv().await, Ok(None));
+}
+
 #[tokio::test]
 async fn a_stream_ends_at_its_deadline() {
     let pair = Pair::new(mirror());

@@ -24,6 +24,8 @@ const LONE_FIRST_ROUND: u32 = 2;
 /// After an overload has refused it, a stream waits for up to as long as it has tried, within these.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// A host also declines for reasons that soon pass, so it is asked so many times more, as by a call.
+const DECLINES_MAX: u32 = 3;
 /// How often a stream asks for its new shard, while its service's shard count changes.
 const REROUTE_GAP: Duration = Duration::from_millis(5);
 
@@ -38,6 +40,7 @@ pub(super) struct Search {
     deadline: Time,
     started_at: Time,
     round: u32,
+    declines: u32,
     /// The replicas that this round has yet to hear from. The last is being asked.
     replicas: Vec<Shard>,
     /// The most telling of this round's refusals.
@@ -51,6 +54,8 @@ struct Hopes {
     longer_timeout: bool,
     later_try: bool,
     new_shard: bool,
+    /// A host has declined, and not its handler.
+    second_answer: bool,
 }
 
 impl Search {
@@ -71,6 +76,7 @@ impl Search {
             deadline,
             started_at,
             round,
+            declines: 0,
             replicas,
             refusal,
             hopes,
@@ -144,7 +150,10 @@ impl Search {
                 StreamError::Error(error)
             }
             Outcome::Response(Err(error)) => return self.calling.stop(StreamError::Error(error)),
-            Outcome::Busy(why) => StreamError::Busy(why),
+            Outcome::Busy(why) => {
+                self.hopes.second_answer |= why == Refusal::Declined;
+                StreamError::Busy(why)
+            }
             Outcome::Timeout => StreamError::Busy(Refusal::Unreachable),
         };
         self.on_refusal(refusal);
@@ -181,7 +190,9 @@ impl Search {
         let resume_at = now + pause.mul_f32(rand::random_range(0.5..1.0));
         // It ends as refused, and not as late, which would say that it may have run.
         let has_time = resume_at + FIRST_TIMEOUT < self.deadline.min(self.started_at + PATIENCE);
-        if self.hopes.later_try && has_time {
+        let asks_again = self.hopes.second_answer && self.declines < DECLINES_MAX;
+        if (self.hopes.later_try || asks_again) && has_time {
+            self.declines += u32::from(asks_again);
             self.wait_until(resume_at, |it, _| it.begin_round());
         } else if self.hopes.longer_timeout && self.round + 1 < ROUNDS_MAX {
             self.round += 1;
