@@ -14,11 +14,13 @@
 mod backup;
 mod credentials;
 mod disk;
+mod forwarded;
 mod gateway_binary;
 mod gateway_connection;
 mod gateway_parser;
 mod gateway_store;
 mod map_change;
+mod page;
 mod policy;
 mod protocol;
 mod store_messages;
@@ -56,4 +58,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("gateway_connection", gateway_connection::run),
     // Its binary protocol.
     ("gateway_binary", gateway_binary::run),
+    // A forwarded gRPC server's answer, and a request to the gRPC gateway's page method.
+    ("forwarded", forwarded::run),
+    ("page", page::run),
 ];

@@ -192,7 +192,7 @@ fn check(response: Response<WholeBody>) -> Result<Response<WholeBody>, Fault> {
 mod tests {
     use std::time::Duration;
 
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
@@ -201,10 +201,25 @@ mod tests {
         [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
     }
 
-    async fn read_until(server: &mut TcpStream, words: &[u8]) {
+    async fn read_until(server: &mut (impl AsyncRead + Unpin), words: &[u8]) {
         let mut read = Vec::new();
         while !read.ends_with(words) {
             read.push(server.read_u8().await.unwrap());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_write_that_a_goaway_disowns_has_not_run_whatever_its_code() {
+        for (last_stream, code) in [(0, Code::Unavailable), (1, Code::Internal)] {
+            let (socket, mut server) = tokio::io::duplex(1 << 16);
+            let goaway = async {
+                read_until(&mut server, b"last").await;
+                let goaway = frame(7, 0, 0, &[0, 0, 0, last_stream, 0, 0, 0, 11]);
+                server.write_all(&[frame(4, 0, 0, b""), goaway].concat()).await.unwrap();
+                server.shutdown().await.unwrap();
+            };
+            let (outcome, ()) = tokio::join!(crate::fuzzing::write_over(socket), goaway);
+            assert_eq!(outcome.unwrap_err().code(), code);
         }
     }
 

@@ -16,6 +16,8 @@
 mod connection;
 mod ending;
 mod exchange;
+#[doc(hidden)]
+pub mod fuzzing;
 mod health;
 mod lines;
 mod pool;

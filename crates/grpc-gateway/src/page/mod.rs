@@ -3,6 +3,7 @@
 //! A page runs in a task of its own, which never waits for its client. Its outcomes wait instead,
 //! and are charged for and timed as any response is.
 
+mod fuzzing;
 mod metadata;
 mod outbox;
 mod outcome;
