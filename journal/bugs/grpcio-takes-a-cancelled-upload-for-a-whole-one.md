@@ -32,8 +32,20 @@ So the outcome depends on which thread next gets the interpreter's lock.
 
 The first test ran its callers one after the other, 30 uploads at a time. Run again, its cancellations gave 26 of 120 directly, and 25 of 120 through oncue. Its deadlines had given 27 of 60 directly, and 20 through oncue. So the first gap most likely came from how the threads were scheduled just then.
 
-**What a host could do.** Nothing that was found. The last five rows were tries at making the read fail, and none did.
+**What a host could do.** The last five rows were tries at making the read fail, and none did.
+
+**Holding back a message works, and was not kept.** A handler is safe if a whole message and the reset come in one write, since it then has no read waiting. So a host could always hold back an upload's latest message. That was tried with a relay of frames between a real host and grpcio 1.86.1.
+
+| | as it is | holding back |
+|---|---|---|
+| cancelled uploads that were saved, of 60, with threads | 3 | 0 |
+| the same with `grpc.aio` | 60 | 0 |
+| a server that answers at the first message, while its client waits | `ALREADY_EXISTS` | `DEADLINE_EXCEEDED` |
+
+The last row is the reason. A host cannot tell grpcio from Go's or tonic's servers, so every server would get each message only when the next one came. That hangs a sound program, and holds a slow feed's last message for ever. It would also do nothing for a two-way stream, a killed host or the server's own deadline.
+
+Two variants were not built. A hold that ends after a time covers only the cancellations within that time. A message that the host makes up at the cancellation needs no hold, but a handler could save it as its client's.
 
 **What a handler can do.** A second read after the loop raised `RpcError` for every one of the 4,627 uploads of these runs that had looked whole, and for none of 900 that were whole. By then the polling thread has taken the call's end. grpcio does not promise that order.
 
-**Test.** `a_server_that_reads_once_more_saves_no_upload_that_is_cancelled_late_or_lost`.
+**Tests.** `a_server_that_reads_once_more_saves_no_upload_that_is_cancelled_late_or_lost` passes. `a_server_that_trusts_its_loops_end_saves_no_upload_that_is_cancelled` shows the bug, and is marked.

@@ -51,6 +51,8 @@ def chat(notes, context):
         # The loop may have ended for a cancellation, which this read then raises.
         next(notes, None)
         os.write(ran, b"saved " + said[0] + b"\n")
+    elif said and said[0].startswith(b"trusted"):
+        os.write(ran, b"saved " + said[0] + b"\n")
     yield Note(value=b" ".join(said))
 
 

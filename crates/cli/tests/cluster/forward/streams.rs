@@ -84,6 +84,20 @@ fn a_server_that_reads_once_more_saves_no_upload_that_is_cancelled_late_or_lost(
 }
 
 #[test]
+#[ignore = "known bug, at times: grpcio-takes-a-cancelled-upload-for-a-whole-one"]
+fn a_server_that_trusts_its_loops_end_saves_no_upload_that_is_cancelled() {
+    let Some(site) = start(DESCRIBED) else { return };
+    for number in 0..200 {
+        let (mut notes, text) = (site.notes.0.clone(), format!("trusted {number}"));
+        let upload = stream::once(note(&text)).chain(stream::pending());
+        let call = site.runtime.spawn(async move { notes.chat(upload).await.map(drop) });
+        site.await_run(&text);
+        call.abort();
+    }
+    assert_eq!(site.runs().into_keys().find(|it| it.starts_with("saved")), None);
+}
+
+#[test]
 fn a_write_stream_that_its_server_ends_as_unavailable_points_to_that_server() {
     let Some(site) = start(DESCRIBED) else { return };
     let status = site.runtime.block_on(site.notes.0.clone().follow(note("fail 14"))).unwrap_err();
