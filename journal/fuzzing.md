@@ -23,6 +23,7 @@ overflow checks and no sanitizer, since our own code there has no `unsafe`.
 | the same once mended, five processes | 654 | 341,871 | 2,491 | nothing |
 | `forwarded`, from inputs that a model wrote | under 61 | 612,539 | 3,884 | nothing |
 | `page`, likewise | under 46 | 2,077,893 | 1,116 | nothing |
+| `stream`, likewise, with counters only in the code of streams | under 46 | 656,483 | 258 | nothing |
 
 `log_reader` mostly waits for the library's threads, which is why it ran several times over. `fuzz/corpus` keeps the inputs that
 reached new code, and the tests run them.

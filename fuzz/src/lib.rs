@@ -24,6 +24,10 @@ mod page;
 mod policy;
 mod protocol;
 mod store_messages;
+mod stream;
+
+// The files that `stream` compiles look for these here.
+use oncue::{Buffer, CallError, ErrorKind, Failure, Refusal, Time};
 
 pub use gateway_connection::CUT;
 
@@ -35,6 +39,8 @@ pub const TARGETS: &[(&str, Target)] = &[
     // Datagrams, and the machines behind the encryption.
     ("packet", protocol::run_one_datagram),
     ("protocol", protocol::run),
+    // The calls that carry a stream, at both of its sides.
+    ("stream", stream::run),
     // A credential's file, and datagrams that are sealed with one pair's key.
     ("credential", credentials::run_file),
     ("pair_keys", credentials::run_datagram),

@@ -189,7 +189,7 @@ mod tests {
         };
         let (uplink, ended) = (Arc::new(Uplink::new(socket)), Arc::new(Count(0.into())));
         let serving = Arc::clone(&uplink);
-        let thread = std::thread::spawn(move || serving.serve(service));
+        let thread = std::thread::spawn(move || serving.serve(service, || 0));
         wait_until("it has attached", || uplink.is_attached());
         uplink.start_timer(oncue_host::now() + oncue_proto::TIMEOUT_MAX, ended.clone(), 0).unwrap();
 
