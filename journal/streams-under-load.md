@@ -56,3 +56,14 @@ Seconds through a gateway and a host to a Go server, on loopback, in two alterna
 | eight such uploads | 1.84, 2.13 | 1.43, 1.36 |
 
 The same streams passed with 0.2.0 as the host, and as the gateway.
+
+On a shaped link, with empty calls of 500 ms beside the streams. Each row is one run, and no stream was lost.
+
+| streams | link | seconds, and the least possible | empty calls that failed |
+|---|---|---|---|
+| 1,000 downloads | 1 Gbit/s | 12.9 of 7.9, with the CPUs short | 0 of 311 |
+| 16 downloads | 20 Mbit/s | 9.9 of 8.4 | 0 of 303 |
+| 40 uploads, which had taken 30 s | 100 Mbit/s, with the default `link_gbit` | 10.1 of 8.4 | 0 of 254 |
+| 100 downloads | the same | 8.9 of 7.9 | 11 of 141 |
+
+The refusals of the last row were not traced. An earlier run of the first, on busier CPUs, had 18 of 304 fail.

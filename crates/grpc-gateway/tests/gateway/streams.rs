@@ -104,11 +104,11 @@ async fn unread_frames_of_one_byte_take_little_room_and_all_arrive() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn downloads_that_are_not_read_leave_room_for_calls_and_for_another_download() {
-    const LIMIT_BYTES: usize = 4 << 20;
+    const LIMIT_BYTES: usize = 8 << 20;
     let site = Site::new(None, Limits { buffer_bytes: LIMIT_BYTES, ..Limits::default() }).await;
     let (mut reader, mut open) =
         (site.client(None).follow(note(0)).await.unwrap().into_inner(), vec![]);
-    for _ in 0..24 {
+    for _ in 0..48 {
         open.push(unread_download(&site).await);
     }
     assert!(settled(|| buffer_bytes(&site)).await < LIMIT_BYTES / 4 * 3);

@@ -24,8 +24,9 @@ const LONE_FIRST_ROUND: u32 = 2;
 /// After an overload has refused it, a stream waits for up to as long as it has tried, within these.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// A host also declines for reasons that soon pass, so it is asked so many times more, as by a call.
-const DECLINES_MAX: u32 = 3;
+/// A host also declines for reasons that soon pass, so it is asked so many times more.
+/// That takes about half a second.
+const DECLINES_MAX: u32 = 6;
 /// How often a stream asks for its new shard, while its service's shard count changes.
 const REROUTE_GAP: Duration = Duration::from_millis(5);
 
@@ -162,7 +163,8 @@ impl Search {
     pub(super) fn on_refusal(mut self, refusal: StreamError) {
         if let StreamError::Busy(why) = refusal {
             self.hopes.longer_timeout |= matches!(why, Refusal::Unreachable | Refusal::Deadline);
-            self.hopes.later_try |= matches!(why, Refusal::Overloaded | Refusal::CallerOverloaded);
+            self.hopes.later_try |=
+                matches!(why, Refusal::Overloaded | Refusal::CallerOverloaded | Refusal::Full);
             self.hopes.new_shard |= why == Refusal::Declined;
         }
         // Another service may have taken one replica's address.
