@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::SendStream;
 use h2::client::{ResponseFuture, SendRequest};
+use h2::{Reason, SendStream};
 use http::uri::Authority;
 use oncue_tonic::{Gathered, Tap, Taps};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -99,8 +99,28 @@ impl Connection {
     }
 
     /// Sends a call's metadata.
-    pub(crate) fn begin(&self, call: &Call) -> Result<(ResponseFuture, SendStream<Bytes>), Fault> {
+    pub(crate) fn begin(&self, call: &Call) -> Result<(ResponseFuture, Sender), Fault> {
         let head = call.head(&self.authority);
-        self.sender.clone().send_request(head, false).map_err(|_| Fault::NotTaken)
+        let (response, stream) =
+            self.sender.clone().send_request(head, false).map_err(|_| Fault::NotTaken)?;
+        Ok((response, Sender { stream }))
+    }
+}
+
+/// A call's request. Dropping it aborts the call, unless both sides have ended that.
+pub(crate) struct Sender {
+    pub(crate) stream: SendStream<Bytes>,
+}
+
+impl Sender {
+    /// Never with `CANCEL`, which a tonic server takes for the end of a whole upload.
+    pub(crate) fn abort(&mut self) {
+        self.stream.send_reset(Reason::INTERNAL_ERROR);
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        self.abort();
     }
 }

@@ -118,9 +118,9 @@ pub(crate) async fn exchange(
     call: &Call,
 ) -> Result<Response<WholeBody>, Fault> {
     let exchange = async {
-        let (response, mut stream) = connection.begin(call)?;
+        let (response, mut sender) = connection.begin(call)?;
         // If this fails, the response says why. A server may well answer before it has read.
-        let _ = stream.send_data(call.body.clone(), call.has_ended);
+        let _ = sender.stream.send_data(call.body.clone(), call.has_ended);
         let (head, body) = check_head(response.await?)?.into_parts();
         check(Response::from_parts(head, read(body).await?))
     };

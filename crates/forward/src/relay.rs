@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use h2::{Reason, RecvStream, SendStream};
+use h2::RecvStream;
 use http::{HeaderMap, Response};
 use http_body::{Body, Frame};
 use oncue_tonic::Tap;
 use tokio::task::JoinSet;
 use tonic::Status;
 
+use crate::connection::Sender;
 use crate::ending::Fault;
 use crate::exchange::{Call, check_details, check_head};
 use crate::lines::{Kind, Lines, Place};
@@ -50,8 +51,9 @@ impl Upload {
     }
 
     /// Passes it on as the process takes it. If that stops reading, its response says why.
-    async fn send(&mut self, stream: &mut SendStream<Bytes>) {
+    async fn send(&mut self, sender: &mut Sender) {
         while !self.is_sent && !self.has_failed {
+            let stream = &mut sender.stream;
             if !self.unsent.is_empty() {
                 stream.reserve_capacity(self.unsent.len());
                 let room = poll_fn(|context| match stream.capacity() {
@@ -65,7 +67,7 @@ impl Upload {
                     Some(Ok(frame)) => self.take(frame.into_data().unwrap_or_default()),
                     // Never an end, which the server would take for that of a whole upload.
                     Some(Err(_)) => {
-                        stream.send_reset(Reason::CANCEL);
+                        sender.abort();
                         (self.kept, self.has_failed) = (None, true);
                     }
                     None => self.body = None,
@@ -89,7 +91,7 @@ impl Upload {
 /// A stream that a process has begun to answer. Dropping it cancels the stream.
 pub(crate) struct Relay {
     response: Response<RecvStream>,
-    request: SendStream<Bytes>,
+    request: Sender,
     tap: Tap,
     place: Place,
 }
@@ -129,17 +131,19 @@ impl Relay {
         status_of: impl Fn(Fault) -> Status + Send + 'static,
     ) -> Response<tonic::body::Body> {
         let Self { response, mut request, tap, place } = self;
-        let mut sending = JoinSet::new();
-        if !upload.is_sent {
+        let (mut sending, mut sent) = (JoinSet::new(), None);
+        if upload.is_sent {
+            sent = Some(request);
+        } else {
             upload.kept = None;
             sending.spawn(async move {
                 upload.send(&mut request).await;
-                upload.is_sent
+                (request, upload.is_sent)
             });
         }
         let status_of = Box::new(status_of);
         response.map(|stream| {
-            tonic::body::Body::new(Relayed { stream, tap, status_of, sending, place })
+            tonic::body::Body::new(Relayed { stream, tap, status_of, sending, sent, place })
         })
     }
 }
@@ -149,8 +153,10 @@ struct Relayed {
     stream: RecvStream,
     tap: Tap,
     status_of: Box<dyn Fn(Fault) -> Status + Send>,
-    /// Says whether the request was sent to its end. It is empty if that is known.
-    sending: JoinSet<bool>,
+    /// Gives the request back, and says whether that was sent to its end.
+    sending: JoinSet<(Sender, bool)>,
+    /// The request, if it had been sent before the response began.
+    sent: Option<Sender>,
     place: Place,
 }
 
@@ -167,7 +173,7 @@ impl Relayed {
         }
         let trailers = ready!(self.stream.poll_trailers(context)).map_err(Fault::amid_answer)?;
         let trailers: HeaderMap = trailers.unwrap_or_default();
-        if self.sending.is_empty() || matches!(self.sending.try_join_next(), Some(Ok(true))) {
+        if self.sent.is_some() || matches!(self.sending.try_join_next(), Some(Ok((_, true)))) {
             self.place.note_clean_end();
         }
         Poll::Ready(check_details(&trailers).map(|()| Frame::trailers(trailers)))
