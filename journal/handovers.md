@@ -48,7 +48,7 @@ Each seed ends in one of three ways: old disks come back, a cut-off pair is over
 
 Unit tests have the last three. The first version found nothing without the second and third rows either. Repair's brake held while the pair was silent, so no recorder was ever given up. Stand-ins release the brake, as they had on real processes.
 
-With the whole fix, 2 seeds of 2,000 failed, on [a new bug](bugs/a-replacement-releases-the-only-witness.md).
+With the whole fix, 2 seeds of 2,000 failed, on [a new bug](bugs/a-replacement-releases-the-only-witness.md). Once that was mended, 3,000 new seeds were clean.
 
 ## What it costs
 

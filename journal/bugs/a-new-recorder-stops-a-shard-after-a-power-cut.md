@@ -11,6 +11,8 @@ Among three servers it took no power cut. If one died and another rebooted, `rep
 
 **Fix.** A recorder that is `filling`, or is an heir, stops no shard that is as well guarded as before it came. That is so if a former recorder answers with its record, or if the cluster still has the rules for three servers, which promise nothing of a recorder. Any other empty recorder among five servers or fewer now hurries its first rounds. It had saved new records 1.05 s after it found its folder empty, and now has after 0.10 to 0.12 s, in five runs each.
 
+A model that tested this found that the mark of a loss never went from a slow disk beside writes, since only a look that found nothing to save removed it. A save now removes it too. That has no test, since the tests' disks are fast.
+
 | option | why not |
 |---|---|
 | Let every empty folder count as no loss. | Old disks would serve wherever their recorder has lost its disk. |
