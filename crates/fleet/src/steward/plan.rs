@@ -47,14 +47,6 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
         };
         deeds.extend(outlook::edit_unless_it_stops(map, survey, start_moves).unwrap_or_default());
     }
-    for index in (0..map.servers.len()).rev() {
-        if matches!(map.servers[index].state, ServerState::ReplacedBy(_)) {
-            // That has its heir filled, which then comes last among the recorders.
-            let take_out = |map: &mut ShardMap| crate::edits::take_out(map, index);
-            let removed = outlook::edit_unless_it_stops(map, survey, take_out).flatten();
-            deeds.extend(removed.map(|it| Deed::Routine(format!("{} is replaced", it.name))));
-        }
-    }
     deeds
 }
 

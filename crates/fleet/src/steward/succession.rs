@@ -7,13 +7,22 @@ use super::plan::Deed;
 use super::survey::Survey;
 use crate::edits;
 
-/// Releases each server whose heir can take over, and has each new recorder count that is sound.
+/// Releases each server whose heir can take over, takes out each replaced one that holds nothing,
+/// and has each new recorder count that is sound.
 pub(super) fn advance(map: &mut ShardMap, survey: &Survey, deeds: &mut Vec<Deed>) {
     // Release 0.2.0 or an editor may have changed either of them.
     edits::forget_void_heirs(map);
     for old in Vec::from_iter(map.addenda.heirs.keys().cloned()) {
         if hand_over(map, survey, &old).is_ok() {
             deeds.push(Deed::Routine(format!("{old} hands over to its heir")));
+        }
+    }
+    for index in (0..map.servers.len()).rev() {
+        if matches!(map.servers[index].state, ServerState::ReplacedBy(_)) {
+            // That has its heir filled, which then comes last among the recorders.
+            let take_out = |map: &mut ShardMap| edits::take_out(map, index);
+            let removed = outlook::edit_unless_it_stops(map, survey, take_out).flatten();
+            deeds.extend(removed.map(|it| Deed::Routine(format!("{} is replaced", it.name))));
         }
     }
     for index in new_recorders(map) {
@@ -25,12 +34,15 @@ pub(super) fn advance(map: &mut ShardMap, survey: &Survey, deeds: &mut Vec<Deed>
 
 /// A line for each replacement and each new recorder that waits, with the reason.
 pub fn waiting_newcomers(map: &ShardMap, survey: &Survey) -> Vec<String> {
+    let repeat =
+        "no controller can change this map, so run the command again, and hand the file out";
+    let needs_repeat = || super::unshared_file(map, survey).map(|_| repeat.to_owned());
     let heirs = map.addenda.heirs.iter().filter_map(|(old, heir)| {
-        let why = hand_over(&mut map.clone(), survey, old).err()?;
+        let why = hand_over(&mut map.clone(), survey, old).err().or_else(needs_repeat)?;
         Some(format!("{old} keeps its duties until {heir} can take over; {why}"))
     });
     let recorders = new_recorders(map).into_iter().filter_map(|index| {
-        let why = take_up(&mut map.clone(), survey, index).err()?;
+        let why = take_up(&mut map.clone(), survey, index).err().or_else(needs_repeat)?;
         Some(format!("{} is not yet active as a recorder; {why}", map.servers[index].name))
     });
     heirs.chain(recorders).collect()

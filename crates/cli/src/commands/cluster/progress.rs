@@ -122,7 +122,7 @@ fn obstacle(map: &ShardMap, survey: &Survey) -> String {
     }
     let without_room = steward::replicas_without_room(map, survey).into_iter().next();
     let newcomer = steward::waiting_newcomers(map, survey).into_iter().next();
-    if let Some(line) = steward::unshared_file(map, survey).or(without_room).or(newcomer) {
+    if let Some(line) = newcomer.or(steward::unshared_file(map, survey)).or(without_room) {
         return line;
     }
     let awaited = map.servers.iter().filter(|server| server.state.takes_shards());

@@ -114,6 +114,19 @@ fn a_fourth_server_that_needs_no_replica_counts_only_once_it_has_saved() {
 }
 
 #[test]
+fn with_copies_of_the_map_a_repeat_of_the_command_finishes_a_recorders_replacement() {
+    let (mut fleet, replace) = (Fleet::new(3, 99), Order::Replace("s3".into(), server(4, 99)));
+    fleet.map.servers.push(recorder(3));
+    fleet.order(replace.clone()).unwrap();
+    let mut survey = fleet.full_survey();
+    let copy = |inode| oncue_cache::MapSeen { version: 1, file: Some((inode, 0, 0)) };
+    survey.maps = survey.servers.keys().cloned().zip((0..).map(copy)).collect();
+    assert!(waiting_newcomers(&fleet.map, &survey)[0].contains("run the command again"));
+    replace.carry_out(&mut fleet.map, &survey).unwrap();
+    assert!(fleet.map.server_index("s3").is_err() && *fleet.state("s4") == ServerState::Active);
+}
+
+#[test]
 fn a_recorder_stays_until_its_heir_has_saved() {
     let mut fleet = Fleet::new(3, 99);
     fleet.map.servers.push(recorder(3));
