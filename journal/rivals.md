@@ -8,7 +8,7 @@
 2. A write is *prompt* if its wait and its attempt's way come to under 40 ms and a round trip. The leader measures the way by a stamp of its own clock, and counts a sixteenth of the stamp's age as delay. A prompt write runs unjudged, so healthy writers to one key never fail each other.
 3. Any other has a *base*: the last position that its gateway had heard of within 40 ms. A change to its key after that, from another client, is a *rival*, and so is anything that the shard has forgotten since.
 4. A write that has lain unread counts from the start of its *stall*. Its gateway's other connections are then rivals too.
-5. A change is no rival if it had begun by the write's *horizon*: the log time that a stamp shows the leader to have reached by the end of the margin. Nor is one load's write a rival of another's that is under 200 ms late.
+5. A change is no rival if it had begun by the write's *horizon*: the log time that a stamp shows the leader to have reached by the end of the margin.
 6. A write with a rival fails, unless it can undo nothing. In a volatile shard it runs, and its key is evicted.
 
 A model of sets on one shard came first. In 200 seeds, with clocks up to 6% off, the rule undid none of 30,083 writes and lost none of 302,703 that had no rival. Each part was then left out:
@@ -39,10 +39,11 @@ A model of sets on one shard came first. In 200 seeds, with clocks up to 6% off,
 ## Wrong guesses
 
 - **A stall ends at an empty socket 500 ms on.** A loader's socket is empty for a moment each time that its window opens, with a megabyte still in the client's kernel. In three trials of four, 54 to 70 of 100 confirmed values were replaced. A full run of input now extends the stall.
-- **Extending it by 500 ms.** A client that sent 20 KB every 300 ms was then still dated to a pause 15 s later. A stall now ends once its client has sent less than a window, and stopped between requests.
-- **A client's kernel resumes within 500 ms.** With the gateway's packets to it lost for 2 s, it asked again later than that, and 126 of 126 confirmed values were undone. The intake had prevented that. A silent client now has twice as long as its window was shut.
+- **Extending it by 500 ms.** A client that sent 20 KB every 300 ms was then still dated to a pause 15 s later. Only a window's worth of input, or half a request, now extends a stall.
+- **A client's kernel resumes within 500 ms.** With the gateway's packets to it lost for 2 s, it asked again later than that, and 126 of 126 confirmed values were undone. The intake had prevented that. A client now has twice as long as its window was shut. Cutting that short at its first small input still lost the values in 2 runs of 10.
 - **A date may be as early as a base.** An awaited `set` after a stall was dated to that, and so overtook no old gateway's waiting write, in 4 runs of 4. A stall now moves no date.
-- **Healthy writes are prompt.** With round trips of 16 ms, two loads of the same keys failed 14 to 38% of their writes, since those queued for over 40 ms. Horizons left 1 to 2% in each round, and the margin between loads is for the rest. It weakens the order of two loads' fenced writes from 40 to 240 ms, which their time in sockets already passed.
+- **Healthy writes are prompt.** With round trips of 16 ms, two loads of the same keys failed 14 to 38% of their writes, since those queued for over 40 ms. Horizons left 1 to 2% in each round, and [that is open](bugs/loads-of-the-same-keys-fail-each-other.md).
+- **No client can count on the order of two loads.** A margin of 200 ms between loads all but ended those failures. But a batch of 300 that a gateway had read then undid 268 values that were fenced 100 ms later, where 0.2.0 undid 11. It was taken out.
 - **A gateway has heard from its shards by the time that it has clients.** A test froze the servers just after a start, and its writes failed with no rival. A gateway now reads each shard before it listens, and a shard that has never had a write needs no base.
 - **Only other gateways push a base out of the memory.** Four connections of one paused gateway loaded 400,000 keys of their own into servers of 256 MiB, and 104,107 failed. The memory now grows fourfold while late writes come. That only moves the limit.
 - **A flush is its sender's change.** One that has a delay [must be everybody's rival](bugs/a-value-escapes-a-waiting-delayed-flush.md#behind-a-saved-flush).
@@ -53,7 +54,14 @@ A model that wrote none of the code found all but the first, and the one about a
 
 Eight pymemcache clients with their defaults used two gateways, with half reads, 40% sets and 10% deletes. A server was killed in each of six rounds of 0.9 s. A key counts as stale if it did not end as one of its last 40 ms of writes left it. Other work kept over 100 threads waiting for the machine's CPUs, which adds stalls of its own.
 
-COUNTS
+| keys | writes | failed | stale | 0.2.0's writes | failed or stale |
+|---|---|---|---|---|---|
+| 1,000 for each client | 3,271 | 0 | 0 | 3,491 | 0 |
+| 100,000, shared evenly | 3,500 | 0 | 0 | 3,538 | 0 |
+| 10,000, shared by Zipf's law | 4,198 | 3 | 0 | 2,523 | 0 |
+| the same, with no kill | 3,769 | 1 | 0 | 2,497 | 0 |
+
+That was before horizons. A later run, with the machine so crowded that a tenth of the reads failed, had 0, 0, 65 of 1,298 and 33 of 1,475 failures. Nine keys were stale, one of them after a `delete`. 0.2.0 was not run beside it. Which failures were needless was not counted: 0.2.0 skips in silence those that are not.
 
 - Of two gateways' waiting writes to a key, the first to land stays. A `delete` that loses leaves the old value, and its connection is closed. 0.2.0 usually kept the later one.
 - A change in the last second before all servers pause is a rival at a gateway that has not heard of it.

@@ -179,9 +179,8 @@ impl<Session: Store> Calls<Session> {
     }
 
     fn session_for(&self, step: &Step) -> Cow<'_, Session> {
-        let Some(timing) = step.timing else { return Cow::Borrowed(&self.session) };
-        let (session, is_load) = (self.session.timed_from(timing), step.paced_bytes.is_some());
-        Cow::Owned(if is_load { session.in_load() } else { session })
+        step.timing
+            .map_or(Cow::Borrowed(&self.session), |at| Cow::Owned(self.session.timed_from(at)))
     }
 
     fn seat(&mut self, step: Step, index: usize) {

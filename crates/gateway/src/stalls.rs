@@ -5,7 +5,6 @@
 //! when it is read: healthy loads lie in their sockets too, and would be each other's rivals.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use oncue::Time;
 use oncue_cache::PROMPT_TIME;
@@ -17,8 +16,6 @@ use crate::background::STALL_TIME;
 const WINDOW_BYTES_MIN: usize = 16 << 10;
 /// A window that has opened again brings at least this much without a break.
 const REOPENED_BYTES_MIN: u64 = 60 << 10;
-/// A stall ends this long after its client has been heard to send less than it could.
-const LAST_INPUT_TIME: Duration = Duration::from_millis(100);
 /// The most that Linux then keeps at the client, by default.
 const CLIENT_BYTES_MAX: u64 = 4 << 20;
 /// Beyond so many, the last one grows.
@@ -111,10 +108,8 @@ impl Stalls {
         let Some(began_at) = self.since() else { return };
         match run_bytes {
             Some(0) => {}
-            Some(..REOPENED_BYTES_MIN) if is_whole => {
-                let at = (now + LAST_INPUT_TIME).max(self.ended_at + RESUME_TIME);
-                self.resumes_by = self.resumes_by.min(at);
-            }
+            // Its client has sent less than it could.
+            Some(..REOPENED_BYTES_MIN) if is_whole => {}
             // If the news of an open window is lost, a kernel asks again only after as long as that
             // has been shut, or twice as long.
             _ => self.resumes_by = now + RESUME_TIME.max(2 * (self.ended_at - began_at)),
@@ -181,7 +176,7 @@ mod tests {
             for ms in (4_300..10_000).step_by(300) {
                 stalls.look(at(ms));
                 stalls.note_read(bytes, at(ms), || [0, 0]);
-                assert_eq!(stalls.since().is_some(), goes_on || ms == 4_300, "{bytes} {ms}");
+                assert_eq!(stalls.since().is_some(), goes_on || ms < 8_000, "{bytes} {ms}");
                 stalls.note_drained(at(ms), is_whole);
             }
         }

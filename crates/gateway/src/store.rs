@@ -51,12 +51,6 @@ pub trait Store: Clone + Send + Sync + 'static {
         self
     }
 
-    /// As [`Session::in_load`].
-    #[must_use]
-    fn in_load(self) -> Self {
-        self
-    }
-
     /// As [`Session::note_position`].
     fn note_position(&self, _: usize) {}
 
@@ -104,10 +98,6 @@ impl Store for Session {
 
     fn for_connection(self, number: NonZero<u32>) -> Self {
         Session::for_connection(&self, number)
-    }
-
-    fn in_load(self) -> Self {
-        Session::in_load(self)
     }
 
     fn note_position(&self, shard: usize) {

@@ -31,10 +31,6 @@ const RECKONING_MAX: Duration = Duration::from_millis(400);
 /// An attempt is sent back for a stamp unless all its writes are older. Those behind it need one too.
 const STAMPED_WAIT_MAX_MS: u32 = 400;
 
-/// Loads are prompt among each other for this much longer. Their writes queue unevenly, and lie in
-/// their sockets for longer than this with no fault, so no client can count on their order.
-const LOAD_MARGIN_MS: u32 = 200;
-
 /// What a replica tells a proxy whose attempt it sends back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sighting {
@@ -96,11 +92,11 @@ impl HeardStamp {
 impl ShownStamp {
     /// How long a write of this attempt may have waited at its proxy, if it is to be prompt. Only
     /// the leader that gave the stamp can tell.
-    fn prompt_wait_ms(self, now: TermStamp, extra_ms: u32) -> Option<u32> {
+    fn prompt_wait_ms(self, now: TermStamp) -> Option<u32> {
         let age_ms = self.age_ms - self.age_ms / DRIFT_PARTS;
         let way_ms = whole_ms(now.time.saturating_sub(self.stamp.time)).saturating_sub(age_ms);
         // One that was held up says nothing of the path, so the shorter of the two stands for it.
-        let allowed_ms = PROMPT_MS + extra_ms + self.round_trip_ms.min(way_ms).min(PROMPT_MS);
+        let allowed_ms = PROMPT_MS + self.round_trip_ms.min(way_ms).min(PROMPT_MS);
         (self.stamp.term == now.term).then(|| allowed_ms.saturating_sub(way_ms))
     }
 }
@@ -125,7 +121,7 @@ pub(crate) struct Told {
 impl Told {
     /// For a write that nobody awaits, which counts from `since` and has this base.
     pub(crate) fn guarded(
-        (connection, is_load): (u32, bool),
+        connection: u32,
         (base, is_held): (u64, bool),
         stamps: [Option<HeardStamp>; 2],
         (since, now): (Time, Time),
@@ -135,12 +131,8 @@ impl Told {
             (horizons.max().unwrap_or_default(), now.saturating_sub(since));
         // One that was held may have been sent after the moment from which it counts.
         let age_ms = if is_held { 0 } else { surely_ms(waited) };
-        let origin = Origin {
-            connection,
-            age_ms,
-            is_load,
-            guard: Some(Guard { base, horizon_ms, is_held, passes_loads: false }),
-        };
+        let origin =
+            Origin { connection, age_ms, guard: Some(Guard { base, horizon_ms, is_held }) };
         Self { origin, waited_ms: whole_ms(waited), term }
     }
 }
@@ -152,8 +144,6 @@ pub(crate) struct Origin {
     pub(crate) connection: u32,
     /// It had been sent this long before its attempt left.
     pub(crate) age_ms: u32,
-    /// It is part of a load that nobody awaits.
-    pub(crate) is_load: bool,
     /// Set if nobody awaits it. In an entry, set only if it is late too.
     pub(crate) guard: Option<Guard>,
 }
@@ -167,8 +157,6 @@ pub(crate) struct Guard {
     pub(crate) horizon_ms: u64,
     /// It started late, so its proxy may have started later writes of other connections first.
     pub(crate) is_held: bool,
-    /// Its leader has found that other loads are no rivals of it.
-    pub(crate) passes_loads: bool,
 }
 
 impl Origins {
@@ -179,8 +167,7 @@ impl Origins {
         now: TermStamp,
         (epoch, last_index): (Epoch, u64),
     ) -> Option<Vec<Origin>> {
-        let [prompt_ms, load_ms] =
-            [0, LOAD_MARGIN_MS].map(|it| self.stamp?.prompt_wait_ms(now, it));
+        let prompt_ms = self.stamp.and_then(|stamp| stamp.prompt_wait_ms(now));
         let is_young = |it: &Told| it.origin.guard.is_some() && it.waited_ms < STAMPED_WAIT_MAX_MS;
         if prompt_ms.is_none() && self.writes.iter().any(is_young) {
             return None;
@@ -191,10 +178,9 @@ impl Origins {
         };
         let logged = |&Told { origin, waited_ms, term }: &Told| {
             let late = origin.guard.filter(|_| waited_ms >= prompt_ms.unwrap_or(0));
-            let guard = late.map(|Guard { base, horizon_ms, is_held, .. }| {
+            let guard = late.map(|Guard { base, horizon_ms, is_held }| {
                 let horizon_ms = if term == now.term { horizon_ms } else { 0 };
-                let passes_loads = origin.is_load && waited_ms < load_ms.unwrap_or(0);
-                Guard { base: index_of(base), horizon_ms, is_held, passes_loads }
+                Guard { base: index_of(base), horizon_ms, is_held }
             });
             Origin { guard, ..origin }
         };
@@ -214,7 +200,7 @@ mod tests {
         let stamp = TermStamp { term: 3, time: Time::ZERO, log_ms: 0 };
         let heard = HeardStamp { stamp, asked_at: Time::ZERO, heard_at: MS };
         let (base, times) = ((Epoch::FIRST.position(7), false), (Time::ZERO, MS * waited_ms));
-        let writes = vec![Told::guarded((1, false), base, [None; 2], times)];
+        let writes = vec![Told::guarded(1, base, [None; 2], times)];
         let origins = Origins { stamp: heard.shown_at(MS + MS * age_ms), writes };
         let now = TermStamp { term, time: MS * leader_ms, log_ms: 0 };
         let logged = origins.to_log(now, (Epoch::FIRST, 9))?;

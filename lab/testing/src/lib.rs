@@ -52,7 +52,7 @@ pub const META_MEMCACHE: &str = "meta-memcache==4.3.0";
 pub const PYTHON_LINTS: [&str; 2] = ["mypy==2.4.1", "ruff==0.17.5"];
 
 /// The commit of the last release, from which a cluster must roll to this one and back.
-pub const LAST_RELEASE: &str = "0d5881fc";
+pub const LAST_RELEASE: &str = "78e0a44b";
 
 const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
 const ETCD: Package = Package { name: "etcd-server", probe: &["etcd", "--version"] };

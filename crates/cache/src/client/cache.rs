@@ -178,15 +178,10 @@ impl Cache {
     }
 
     /// What a write of this `connection` that starts now may say of itself.
-    pub(super) fn source(&self, (connection, is_load): (u32, bool)) -> Option<oncue_store::Source> {
+    pub(super) fn source(&self, connection: u32) -> Option<oncue_store::Source> {
         let format = self.format.load(Ordering::Relaxed);
         let has_base = format >= 14;
-        (format >= 13).then(|| oncue_store::Source {
-            at: crate::now(),
-            connection,
-            is_load,
-            has_base,
-        })
+        (format >= 13).then(|| oncue_store::Source { at: crate::now(), connection, has_base })
     }
 
     /// When a read and a write that start now must end, in a session that has this `deadline`.

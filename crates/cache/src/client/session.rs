@@ -36,8 +36,8 @@ pub struct Session {
     writers: ShardWriters,
     deadline: Time,
     timing: Option<Timing<Time>>,
-    /// Its number or zero, and whether it sends a load.
-    connection: (u32, bool),
+    /// Or zero.
+    connection: u32,
     quota: Option<Arc<dyn Quota>>,
 }
 
@@ -57,7 +57,7 @@ impl Session {
             writers: ShardWriters::own(),
             deadline: Time::NEVER,
             timing: None,
-            connection: (0, false),
+            connection: 0,
             quota: None,
         }
     }
@@ -111,14 +111,7 @@ impl Session {
     /// and otherwise ends as [`OVERTAKEN`](crate::OVERTAKEN).
     #[must_use]
     pub fn for_connection(&self, number: NonZero<u32>) -> Self {
-        Self { connection: (number.get(), false), ..self.clone() }
-    }
-
-    /// The same, for writes that the proxy has left in their socket until the store had room. Two
-    /// such loads do not fail each other for a short wait.
-    #[must_use]
-    pub fn in_load(self) -> Self {
-        Self { connection: (self.connection.0, true), ..self }
+        Self { connection: number.get(), ..self.clone() }
     }
 
     /// Has a shared sibling note how far it has seen a shard come. Its writes that are late later on

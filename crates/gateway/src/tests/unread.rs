@@ -62,3 +62,10 @@ async fn a_late_write_that_fails_ends_its_connection_only_once_a_reply_is_wanted
         assert_eq!((rig.store.started.lock().len(), rig.shared.background.dropped()), (2, 1));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: an-unread-write-lands-after-later-ones"]
+async fn a_write_that_lies_beyond_what_a_kernel_usually_holds_counts_from_when_it_was_sent() {
+    let large = format!("set {} 0 0 500000 noreply\r\n{}\r\n", key(1), "v".repeat(500_000));
+    assert!(unread_time(&large.repeat(20)).await > 1_000 * MS);
+}

@@ -84,7 +84,6 @@ struct Noted {
     client: u64,
     connection: u32,
     kind: Kind,
-    is_load: bool,
 }
 
 /// How late a change is, or the latest of some are.
@@ -126,9 +125,8 @@ pub(super) struct Judge {
     client: u64,
     /// A volatile shard may lose any key, so a late write there runs and its key is then evicted.
     evicts: bool,
-    /// By the hash of each late write's key, those of its changes that are not of loads and those
-    /// that are. Of each it has all, and those that are no amendments.
-    keys: FxHashMap<u64, [[Latest; 2]; 2]>,
+    /// By the hash of each late write's key: all its changes, and those that are no amendments.
+    keys: FxHashMap<u64, [Latest; 2]>,
     /// Flushes, and all that was forgotten when the request began.
     any_key: [Latest; 2],
 }
@@ -162,14 +160,7 @@ impl Rivals {
         let Author { client, connection } = self.flusher.take().unwrap_or_default();
         let mark = Mark { index, began_ms: time_ms };
         self.push(
-            Noted {
-                key_hash: FLUSH_HASH,
-                mark,
-                client,
-                connection,
-                kind: Kind::Flush,
-                is_load: false,
-            },
+            Noted { key_hash: FLUSH_HASH, mark, client, connection, kind: Kind::Flush },
             time_ms,
         );
     }
@@ -191,9 +182,11 @@ impl Rivals {
         self.sieve.0.iter_mut().for_each(|(_, hashes)| _ = hashes.insert(noted.key_hash));
         while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
             let is_needed = time_ms < *needed_until_ms && oldest.is_after(*base);
-            let growth = if is_needed { GROWTH_MAX } else { 1 };
-            self.count > *count_max as usize * growth
-                || oldest.time_ms.saturating_add(LIFE_MS) < time_ms
+            let is_old = oldest.time_ms.saturating_add(LIFE_MS) < time_ms;
+            match is_needed {
+                true => self.count > *count_max as usize * GROWTH_MAX,
+                false => self.count > *count_max as usize || is_old,
+            }
         }) {
             self.count -= oldest.changes.len();
             oldest.changes.iter().for_each(|noted| forgotten.add(noted));
@@ -250,8 +243,7 @@ impl Judge {
     fn add(&mut self, noted: &Noted) {
         if noted.kind == Kind::Flush {
             self.any_key[0].add(noted);
-        } else if let Some(of_key) = self.keys.get_mut(&noted.key_hash) {
-            let [all, others] = &mut of_key[usize::from(noted.is_load)];
+        } else if let Some([all, others]) = self.keys.get_mut(&noted.key_hash) {
             all.add(noted);
             if noted.kind != Kind::Amendment {
                 others.add(noted);
@@ -260,9 +252,8 @@ impl Judge {
     }
 
     fn finds_rival(&self, write: &Write, author: Author, guard: Guard) -> bool {
-        let of_key = &self.keys[&xxh3_64(&write.key)][..2 - usize::from(guard.passes_loads)];
-        let of_key = of_key.iter().map(|it| &it[usize::from(amends(&write.change))]);
-        let mut all = self.any_key.iter().chain(of_key);
+        let of_key = &self.keys[&xxh3_64(&write.key)][usize::from(amends(&write.change))];
+        let mut all = self.any_key.iter().chain([of_key]);
         all.any(|latest| {
             let Mark { index, began_ms } = latest.of_rivals(author, guard.is_held);
             index > guard.base && began_ms >= guard.horizon_ms
@@ -295,7 +286,7 @@ impl State {
         if !self.rivals.is_started() && judge.keys.is_empty() {
             return self.run(write);
         }
-        let Origin { connection, age_ms, is_load, guard } = origin;
+        let Origin { connection, age_ms, guard } = origin;
         let (client, index, time_ms) = (judge.client, self.summary.index, self.summary.time_ms);
         let author = Author { client, connection };
         let mark = Mark { index, began_ms: time_ms.saturating_sub(age_ms.into()) };
@@ -306,14 +297,7 @@ impl State {
         }
         if matches!(write.change, Change::FlushAll(delay) if delay.as_millis() == 0) {
             self.rivals.flusher = Some(author);
-            judge.add(&Noted {
-                key_hash: FLUSH_HASH,
-                mark,
-                client,
-                connection,
-                kind: Kind::Flush,
-                is_load,
-            });
+            judge.add(&Noted { key_hash: FLUSH_HASH, mark, client, connection, kind: Kind::Flush });
         }
         let reply = self.run(write);
         if has_rival {
@@ -322,8 +306,7 @@ impl State {
         if has_rival || has_changed(&write.change, reply) {
             let is_amendment = amends(&write.change) && !has_rival;
             let kind = if is_amendment { Kind::Amendment } else { Kind::Other };
-            let noted =
-                Noted { key_hash: xxh3_64(&write.key), mark, client, connection, kind, is_load };
+            let noted = Noted { key_hash: xxh3_64(&write.key), mark, client, connection, kind };
             judge.add(&noted);
             self.rivals.push(noted, time_ms);
         }

@@ -376,10 +376,10 @@ fn a_flush_in_doubt_takes_a_value_that_was_stored_before_it_was_due() {
 fn late_set(state: &mut State, base: u64, is_volatile: bool) -> (Reply, Option<String>) {
     let (writes, guard) = (
         vec![Write::set("k", "late")],
-        crate::origins::Guard { base, horizon_ms: 0, is_held: false, passes_loads: false },
+        crate::origins::Guard { base, horizon_ms: 0, is_held: false },
     );
     let request = WriteRequest { client: 9, sequence: 1, expires_ms: 1 << 40, writes };
-    let origins = vec![Origin { connection: 1, age_ms: 0, is_load: false, guard: Some(guard) }];
+    let origins = vec![Origin { connection: 1, age_ms: 0, guard: Some(guard) }];
     let replies = apply(state, 0, Action::Proxied { request, origins, is_volatile });
     (replies.unwrap().unwrap()[0], get(state, "k"))
 }

@@ -17,9 +17,8 @@ pub(super) struct WriteDate {
     since: Time,
     /// Its writer took it late, and so may have taken later writes first.
     is_held: bool,
-    /// These three are as in its [`Source`].
+    /// These two are as in its [`Source`].
     connection: u32,
-    is_load: bool,
     has_base: bool,
 }
 
@@ -31,7 +30,7 @@ impl WriteDate {
         timing: Option<Timing>,
         may_give_way: bool,
     ) -> Self {
-        let (Source { at: now, connection, is_load, has_base }, is_proxied) =
+        let (Source { at: now, connection, has_base }, is_proxied) =
             (source, source.connection > 0);
         let earliest = timing.map_or(now, |it| it.from.saturating_sub(it.doubt).min(now));
         let unread = timing.filter(|it| is_proxied || !it.unread.is_zero());
@@ -47,7 +46,6 @@ impl WriteDate {
             since,
             is_held: if is_proxied { now - since > PROMPT_TIME } else { unread.is_some() },
             connection,
-            is_load,
             has_base: has_base && is_proxied,
         }
     }
@@ -100,11 +98,11 @@ impl WriteDate {
         stamps: [Option<HeardStamp>; 2],
         now: Time,
     ) -> Told {
-        let Self { connection, since, is_held, is_load, .. } = self;
+        let Self { connection, since, is_held, .. } = self;
         if !(self.has_base && self.may_give_way()) {
             return Told { origin: Origin { connection, ..Origin::default() }, ..Told::default() };
         }
         let base = trail.map_or(0, |trail| trail.position_by(since + PROMPT_TIME));
-        Told::guarded((connection, is_load), (base, is_held), stamps, (since, now))
+        Told::guarded(connection, (base, is_held), stamps, (since, now))
     }
 }

@@ -62,8 +62,6 @@ pub struct Source {
     /// Which of a proxy's clients has sent it, or zero. If such a write is patient and late, it ends
     /// as [`Ending::Overtaken`] rather than undo another's change.
     pub connection: u32,
-    /// It is part of a load, which its proxy reads only as the store has room.
-    pub is_load: bool,
     /// The cluster is of format 14 or later, and so judges such a write by a log position.
     pub has_base: bool,
 }

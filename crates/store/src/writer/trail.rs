@@ -47,7 +47,7 @@ impl Trail {
             let (next_at, age) = (pair[1].0, now.saturating_sub(pair[1].0));
             let is_needed = |last: &(Time, u64)| last.0 + STEP_MIN.max(age / AGE_PARTS) < next_at;
             let is_pinned = (pair[0].0..next_at).contains(&self.pin.0);
-            if age < AGE_MAX && (is_pinned || kept.last().is_none_or(is_needed)) {
+            if is_pinned || age < AGE_MAX && kept.last().is_none_or(is_needed) {
                 kept.push(pair[0]);
             }
         }

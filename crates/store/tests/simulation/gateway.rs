@@ -48,8 +48,6 @@ pub(crate) struct Gateway {
     last_ticket: u64,
     /// If set, its attempts say what it has seen, and replicas that lack that turn them away.
     pub(crate) seen: Option<Seen>,
-    /// Its writes are those of a load.
-    pub(crate) is_loading: bool,
     /// Its attempts cross the network, and not its own link.
     pub(crate) is_remote: bool,
     /// From then on its map has a format in which attempts say how long their writes have waited.
@@ -82,7 +80,6 @@ impl Gateway {
             last_ticket: name,
             last_writer: 0,
             seen: None,
-            is_loading: false,
             is_remote: false,
             dates_from: Time::MAX,
             bases_from: None,
@@ -128,7 +125,7 @@ impl Gateway {
         let leads_ms = [date.and(lead_ms(self.writers.writer(0), at)), None];
         let connection = self.bases_from.map_or(0, |_| connection);
         let has_base = date.is_some() && self.bases_from.is_some_and(|it| it <= now);
-        let source = date.map(|at| Source { at, connection, is_load: self.is_loading, has_base });
+        let source = date.map(|at| Source { at, connection, has_base });
         let number = self.writers.push_dated(timed, (source, deadline), retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         let ((end, tickets), eras) = (Default::default(), [self.era; 2]);

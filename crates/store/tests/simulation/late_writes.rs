@@ -465,7 +465,7 @@ fn an_awaited_write_is_never_sent_again_for_a_stamp() {
     let mut writers = WriterSet::new(Writer::new(1 << 40, 3).shared(true));
     let mut world = idle_world();
     let (now, write) = (world.now, (Write::set("k", "v"), None));
-    let source = Source { at: now, connection: 0, is_load: false, has_base: false };
+    let source = Source { at: now, connection: 0, has_base: false };
     writers.push_dated(write, (Some(source), now + TIMEOUT), Retry::Briefly, ());
     writers.writer(0).learn(Hints { time_ms: 1 << 40, heard_at: Some(now), ..Hints::default() });
     let Step::Send(Attempt { request, delays, .. }) = writers.writer(0).poll(now) else { panic!() };

@@ -53,7 +53,7 @@ impl Caller {
 }
 
 /// With the moment from which its times count, if its caller has named one, and its connection.
-type Timed = (Write, Option<Timing<Time>>, (u32, bool));
+type Timed = (Write, Option<Timing<Time>>, u32);
 
 /// Where a session finds its writers.
 #[derive(Clone)]

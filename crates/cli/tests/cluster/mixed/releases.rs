@@ -69,6 +69,9 @@ fn upgrade(flags: &[&str]) {
     rollout.restart_gateways();
     let earlier_map = Path::new(&cluster.map).with_file_name("earlier.toml");
     fs::copy(&cluster.map, &earlier_map).unwrap();
+    if !fs::read_to_string(&earlier_map).unwrap().contains("format = 13") {
+        expect_refusal(cluster.run("cluster copies 4"), "run `oncue cluster upgrade` first");
+    }
     insist(&cluster, "cluster upgrade");
     rollout.use_every_feature();
 

@@ -51,6 +51,12 @@ impl Rivals {
             writer.join().unwrap()
         });
         for (key, senders) in senders.into_iter().enumerate() {
+            if is_alone(key) {
+                let has_passed = senders.into_iter().all(|sender| has_run(sender, &name(key)));
+                assert!(has_passed, "the write to key {key} has failed with no rival");
+                assert_eq!(insist(&mut doors[0], &format!("incr {} 0\r\n", name(key))), "1\r\n");
+                continue;
+            }
             let Ok([earlier, mut later]) = <[_; 2]>::try_from(senders) else { unreachable!() };
             let have_run = match is_awaited(key) {
                 true if later.first_line("") != "STORED\r\n" => continue,
@@ -76,6 +82,11 @@ fn has_run(mut sender: Memcached, key: &str) -> bool {
     ask("mn\r\n") == "MN\r\n"
 }
 
+/// Such a key has no later write.
+fn is_alone(key: usize) -> bool {
+    key % 5 == 4
+}
+
 /// Such a later write never fails for the earlier one.
 fn is_awaited(key: usize) -> bool {
     key % 3 == 1
@@ -98,7 +109,7 @@ fn write(
             // The reply to the read, or the close, shows that the gateway has read the write.
             let mut sender = Memcached::connect(gateways[key % 2]);
             sender.first_line(&format!("set {} 0 0 1 noreply\r\n1\r\nmg other\r\n", name(key)));
-            due.push_back((Instant::now() + GAP, key));
+            due.extend((!is_alone(key)).then(|| (Instant::now() + GAP, key)));
             senders.push(vec![sender]);
         } else if due.is_empty() {
             return senders;

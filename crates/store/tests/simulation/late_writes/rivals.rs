@@ -40,15 +40,34 @@ fn run(seed: u64) -> [u64; 3] {
         }
     }
     let [late, ..] = late_flushes::check_endings(&gateways, |_, it| it == Ending::Overtaken);
-    let all = || gateways.iter().flat_map(|it| &it.sent);
-    let failed = || all().filter(|it| matches!(it.end, Some((Ending::Overtaken, ..))));
-    for sent in failed().filter(|_| !is_forgetful) {
-        let key = &sent.write.key;
-        let is_rival = |it: &Sent| &it.write.key == key && may_have_run(it);
-        let story = || story(gateways.iter(), key);
-        assert!(key.len() > 1 && all().any(is_rival), "{:?} has no rival:{}", sent.at, story());
+    let failed = check_failed(&gateways, |_, _| is_forgetful);
+    [late, failed, check(&world, &gateways, Time::ZERO, false)]
+}
+
+/// Demands a rival for each write that has failed, unless its shard `may_lack` its base. Returns how
+/// many have.
+pub(crate) fn check_failed(
+    gateways: &[Gateway],
+    may_lack: impl Fn(&Gateway, &Sent) -> bool,
+) -> u64 {
+    let all = || gateways.iter().flat_map(|own| own.sent.iter().map(move |it| (own, it)));
+    let mut count = 0;
+    for (own, sent) in all() {
+        let Some((Ending::Overtaken, ended_at, _)) = sent.end else { continue };
+        let is_rival = |(other, it): (&Gateway, &Sent)| {
+            let follows = std::ptr::eq(own, other) && sent.at == sent.taken_at;
+            it.write.key == sent.write.key && may_have_run(it) && it.taken_at < ended_at && !follows
+        };
+        let story = || story(gateways.iter(), &sent.write.key);
+        assert!(
+            may_lack(own, sent) || all().any(is_rival),
+            "{:?} has no rival:{}",
+            sent.at,
+            story()
+        );
+        count += 1;
     }
-    [late, failed().count() as u64, check(&world, &gateways, Time::ZERO, false)]
+    count
 }
 
 #[test]
@@ -228,22 +247,16 @@ fn two_loads_of_the_same_keys_fail_nothing_though_their_writes_queue_for_too_lon
 }
 
 #[test]
-fn a_loads_write_passes_only_another_load_and_only_after_a_short_wait() {
-    for (is_load, wait_ms, runs) in [
-        ([true; 2], 100, true),
-        ([true; 2], 300, false),
-        ([true, false], 100, false),
-        ([false, true], 100, false),
-    ] {
-        let mut scene = scene();
-        (0..2).for_each(|index| scene.gateways[index].is_loading = is_load[index]);
-        scene.gateways[0].mute_until = Time::MAX;
-        scene.gateways[0].push(Write::set("k", "late"), Retry::Patiently, false, scene.world.now);
-        scene.run_ms(wait_ms);
-        scene.gateways[1].push(Write::set("k", "later"), Retry::Patiently, false, scene.world.now);
-        scene.run_ms(20);
-        assert_eq!(scene.release(0).unwrap() == "late", runs, "{is_load:?} {wait_ms}");
+#[ignore = "known bug: loads-of-the-same-keys-fail-each-other"]
+fn two_loads_of_the_same_keys_fail_nothing_though_only_one_of_them_queues() {
+    let mut scene = scene();
+    for number in (0..3_000).map(|it| it.to_string()) {
+        scene.gateways[0].push(Write::set(number, ""), Retry::Patiently, false, scene.world.now);
     }
+    scene.run_ms(50);
+    scene.gateways[1].push(Write::set("2999", ""), Retry::Patiently, false, scene.world.now);
+    scene.run_ms(2_000);
+    late_flushes::check_endings(&scene.gateways, |_, _| false);
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# Loads of the same keys fail each other
+
+This is open. It came with [the rule for late writes](../rivals.md), and 0.2.0 skips such writes in silence.
+
+**How it shows.** With no fault, two gateways each loaded the same keys with `noreply`. With round trips of 16 ms to the servers 0.5 to 4% of the writes failed, and with 30 ms 22 to 29%. With 8 ms none did.
+
+**Who found it.** A model that wrote none of the code.
+
+**Cause.** A load's writes queue in the gateway, behind a request, a stamp or a repeated attempt. One that waits for 40 ms longer than its rival has really been overtaken.
+
+**The fix that failed.** A margin of 200 ms between loads [undid fenced writes](../rivals.md#wrong-guesses).
+
+**A fix to try.** Read a load so slowly that no write queues for 40 ms.
+
+**Test.** `two_loads_of_the_same_keys_fail_nothing_though_only_one_of_them_queues` is expected to fail.
