@@ -14,14 +14,20 @@
 mod backup;
 mod credentials;
 mod disk;
+mod forwarded;
 mod gateway_binary;
 mod gateway_connection;
 mod gateway_parser;
 mod gateway_store;
 mod map_change;
+mod page;
 mod policy;
 mod protocol;
 mod store_messages;
+mod stream;
+
+// The files that `stream` compiles look for these here.
+use oncue::{Buffer, CallError, ErrorKind, Failure, Refusal, Time};
 
 pub use gateway_connection::CUT;
 
@@ -33,6 +39,8 @@ pub const TARGETS: &[(&str, Target)] = &[
     // Datagrams, and the machines behind the encryption.
     ("packet", protocol::run_one_datagram),
     ("protocol", protocol::run),
+    // The calls that carry a stream, at both of its sides.
+    ("stream", stream::run),
     // A credential's file, and datagrams that are sealed with one pair's key.
     ("credential", credentials::run_file),
     ("pair_keys", credentials::run_datagram),
@@ -56,4 +64,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("gateway_connection", gateway_connection::run),
     // Its binary protocol.
     ("gateway_binary", gateway_binary::run),
+    // A forwarded gRPC server's answer, and a request to the gRPC gateway's page method.
+    ("forwarded", forwarded::run),
+    ("page", page::run),
 ];

@@ -29,8 +29,12 @@ mod channel;
 mod descriptors;
 mod entry;
 mod envelope;
+#[doc(hidden)]
+pub mod frames;
+mod gather;
 mod locate;
 mod page;
+mod response;
 mod schema;
 mod server;
 mod status;
@@ -41,9 +45,12 @@ mod trace;
 pub use body::{ResponseBody, WholeBody};
 pub use channel::{Channel, DEFAULT_TIMEOUT, Pacing};
 pub use entry::{Entered, Entry, Place};
+#[doc(hidden)]
+pub use gather::{Gathered, Gatherer, Tap, Taps};
 pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
+pub use response::{code_in, text_in};
 pub use schema::Schema;
-pub use server::{Server, service_without_schema};
-pub use status::{busy, of_unanswered, unchanged};
+pub use server::{IsUnended, Server, service_without_schema};
+pub use status::{busy, code_of_http, of_unanswered, unchanged};
 pub use stream::{IsStream, StreamedBody};

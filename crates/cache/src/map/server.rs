@@ -25,7 +25,7 @@ pub struct ServerEntry {
     /// the safety of a larger one, for a small machine. It needs format 13.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recorder_only: bool,
-    /// It is gone, or is being filled again, and the cluster goes on
+    /// It is gone, is being filled again or takes another's place, and the cluster goes on
     /// [counting](super::ShardMap::counts) it. Leave it as it is.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stays_counted: bool,
@@ -103,6 +103,12 @@ impl ServerEntry {
     /// What rosters call it.
     pub fn id(&self) -> u32 {
         xxh3_64(self.name.as_bytes()) as u32
+    }
+
+    /// Whether an operator has drained or replaced it. Only that, or its removal, ends a wait for
+    /// what it knows. A server that repair has given up may only be cut off.
+    pub fn is_released(&self) -> bool {
+        self.state.is_vacating()
     }
 
     /// Whether shards may be put on it.

@@ -6,7 +6,7 @@ use futures_lite::future::block_on;
 use oncue_cache::{Problem, ReplicaState, ServerState, WARRANT_WAIT, Write, admin};
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, write};
+use crate::harness::{Cluster, get, write};
 
 /// The only shard is on s0, s1 and s2, and the others only record.
 fn beside_recorders(count: usize) -> Cluster {
@@ -117,6 +117,28 @@ fn a_handed_epoch_outlasts_a_restart_and_makes_older_copies_of_the_folder_suspec
     }
 }
 
+/// Releases up to 0.2.0 name none.
+#[test]
+fn a_can_stop_gets_a_reservation_only_if_it_knows_the_maps_format() {
+    let cluster = beside_recorders(1);
+    let (client, map) = (cluster.client(), &cluster.map);
+    let method = oncue::Method::raw_write(oncue::STORE_SERVICE, "reserve");
+    let shard = client.shard(&[map.servers[0].address]).unwrap();
+    for format in [None, Some(map.format() - 1), Some(map.format())] {
+        let mut request = oncue_store::encode(&((&map.cluster, "s0"), None::<admin::Receipt>));
+        request.extend(format.iter().flat_map(oncue_store::encode));
+        wait_until("it is answered as its format deserves", || {
+            let answer = block_on(client.call(&shard, method, request.clone().into()));
+            match answer.into_result() {
+                Ok(_) => format.unwrap_or(13) >= map.format(),
+                Err(error) => {
+                    format.unwrap_or(13) < map.format() && error.to_string().contains("too old")
+                }
+            }
+        });
+    }
+}
+
 #[test]
 fn only_an_upgraded_map_has_a_recorder_without_data_and_none_gives_it_a_shard() {
     let mut map = Cluster::stopped(4, 4, |_| {}).map;
@@ -128,7 +150,36 @@ fn only_an_upgraded_map_has_a_recorder_without_data_and_none_gives_it_a_shard() 
     map.servers[3].state = ServerState::Draining;
     let again = oncue_cache::ServerEntry::new("s3", map.servers[3].address);
     oncue_fleet::edits::add(&mut map, &again).unwrap();
-    assert!(map.has_recorder_quorum() && map.servers[3].recorder_only);
+    assert!(map.servers[3].recorder_only && !map.has_recorder_quorum());
+    map.set_state(3, ServerState::Active);
+    assert!(map.has_recorder_quorum());
     map.format = Some(12);
     assert!(map.check().unwrap_err().to_string().contains("oncue cluster upgrade"));
+}
+
+/// s1 has missed a write, s0 comes back on a disk from before it, and s2 alone has it.
+#[test]
+#[ignore = "known bug: a-write-off-spends-the-one-bad-disk"]
+fn one_old_disk_beside_a_server_that_is_written_off_loses_no_write() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.back_up(0);
+    cluster.start_all();
+    cluster.stop(1);
+    write(&cluster.session(), Write::set("key", "value"));
+    cluster.stop_all();
+    cluster.put_back(0);
+    cluster.map.servers[2].state = ServerState::Draining;
+    cluster.map.servers[2].is_written_off = true;
+    cluster.map.version += 1;
+    (0..2).for_each(|server| cluster.try_start(server).unwrap());
+    // It may ask for an operator for a moment as it starts.
+    let mut looks = 0;
+    wait_until("it serves, or keeps asking for an operator", || {
+        let replica = cluster.server(0).status().remove(0);
+        looks = if replica.needs_operator { looks + 1 } else { 0 };
+        replica.ready || looks > 4000
+    });
+    if cluster.server(0).status()[0].ready {
+        assert_eq!(get(&cluster.session(), "key").as_deref(), Some(&b"value"[..]));
+    }
 }

@@ -9,7 +9,7 @@ use oncue_cache::ItemRef;
 use oncue_tonic::WholeBody;
 use tonic::{Code, Status};
 
-use super::{metadata, request};
+use super::metadata;
 use crate::forward::REFUSAL_CHARS_MAX;
 use crate::messages::{Busy, Outcome};
 
@@ -46,13 +46,16 @@ fn busy(why: Refusal) -> Busy {
 
 pub(super) fn of_response((headers, body): (HeaderMap, WholeBody)) -> Outcome {
     let mut outcome = Outcome::default();
-    match (status_in(&body.trailers).or_else(|| status_in(&headers)), request::message_in(&body)) {
-        (Some((Code::Ok, _)), Some(message)) => outcome.value = message,
-        (Some((Code::Ok, _)) | None, _) => {
-            let error = "the call has run, and its response is not one uncompressed message";
-            return of_failure(&Status::internal(error));
+    match oncue_tonic::code_in(&headers, &body.trailers) {
+        Some(Code::Ok) => match body.message(&headers) {
+            Ok(message) => outcome.value = message,
+            Err(status) => return of_failure(&status),
+        },
+        Some(code) => {
+            outcome.code = code as u32;
+            outcome.error = oncue_tonic::text_in(&headers, &body.trailers);
         }
-        (Some((code, error)), _) => (outcome.code, outcome.error) = (code as u32, error),
+        None => return of_failure(&Status::internal("the call has run, and has no status")),
     }
     for fields in [headers, body.trailers] {
         metadata::of_response(fields, &mut outcome.metadata);
@@ -60,26 +63,23 @@ pub(super) fn of_response((headers, body): (HeaderMap, WholeBody)) -> Outcome {
     outcome
 }
 
-fn status_in(fields: &HeaderMap) -> Option<(Code, String)> {
-    let code = fields.get(Status::GRPC_STATUS)?;
-    // tonic is shown no details, since it panics at any that are not base64.
-    let mut status = HeaderMap::new();
-    if let Some(message) = fields.get(Status::GRPC_MESSAGE) {
-        status.insert(Status::GRPC_STATUS, code.clone());
-        status.insert(Status::GRPC_MESSAGE, message.clone());
+/// Lends a value to its outcome, so that it is copied only once it has been charged for.
+struct Lent<Found>(Found, fn(&Found) -> ItemRef<'_>);
+
+impl<Found> AsRef<[u8]> for Lent<Found> {
+    fn as_ref(&self) -> &[u8] {
+        self.1(&self.0).value
     }
-    let message = Status::from_header_map(&status).map(|it| it.message().into());
-    Some((Code::from_bytes(code.as_bytes()), message.unwrap_or_default()))
 }
 
-pub(super) fn of_read<Found>(
+pub(super) fn of_read<Found: Send + 'static>(
     outcome: oncue::Outcome<Option<Found>>,
     item: fn(&Found) -> ItemRef<'_>,
 ) -> Outcome {
     match outcome.into_result() {
         Ok(Some(found)) => {
-            let ItemRef { value, flags, cas } = item(&found);
-            let value = Bytes::copy_from_slice(value);
+            let ItemRef { flags, cas, .. } = item(&found);
+            let value = Bytes::from_owner(Lent(found, item));
             Outcome { value, flags, version: cas, ..Outcome::default() }
         }
         Ok(None) => Outcome { code: Code::NotFound as u32, ..Outcome::default() },

@@ -38,6 +38,7 @@
 //! | `headroom` | the memory that it holds besides its keys |
 //! | `transfer`, `outgoing`, `incoming` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
+//! | `budget` | putting both off while its server has no memory for them |
 //! | `succession` | going on with both when the leader changes |
 //! | `volatile` | what a replica that keeps no keys on disk does in place of saving them |
 //! | `renewal` | beginning a volatile shard again, empty, where a durable one would stop |
@@ -47,6 +48,7 @@
 
 mod admission;
 mod ancestry;
+mod budget;
 mod catch_up;
 mod clock;
 mod confirmation;
@@ -322,6 +324,10 @@ impl Replica {
         self.campaign_if_due();
         self.move_if_ready();
         self.admit_newcomers();
+        // An entry sweeps only so many expired keys, and those that are left count against quotas.
+        if self.state.table.earliest_expiry_ms() <= self.state.summary.time_ms {
+            self.tick_if_due();
+        }
         self.evict_if_due();
         self.tend_rounds();
         self.drain_library();
@@ -346,6 +352,7 @@ impl Replica {
         self.renew_if_due();
         self.hold_recovery_election_if_needed();
         self.report_usage();
+        self.keep_within_budget();
         self.tend_transfers();
         self.tend_incoming();
         self.snapshot_if_due();
@@ -379,6 +386,7 @@ impl Replica {
         self.life.caught_up.then(|| {
             let time = (self.now, self.lateness_ms());
             let mut view = self.state.view(self.progress().position, self.lineage(), time);
+            view.clock_doubt_ms = self.clock_doubt_ms();
             view.hits = self.volatile.as_ref().map(|it| it.evicting.hits.clone());
             view
         })
