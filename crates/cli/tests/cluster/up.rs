@@ -151,9 +151,11 @@ fn metrics_count_the_keys_and_the_calls() {
         let page = scrape();
         let total = |name: &str| total(&page, name);
         // A slow write's attempt is given up for the next one, and its handler runs all the same.
-        let started = total(answered) + total(&answered.replace("answered", "abandoned"));
+        // One of the gateway's own reads may be given up before its handler starts.
+        let abandoned = total(&answered.replace("answered", "abandoned"));
+        let started = total(r#"oncue_service_core_wait_seconds_count{service="default"}"#);
         total(r#"oncue_service_latency_seconds_count{service="default"}"#) == total(answered)
-            && total(r#"oncue_service_core_wait_seconds_count{service="default"}"#) == started
+            && (total(answered)..=total(answered) + abandoned).contains(&started)
     });
     assert!(cluster.http(0, "/healthz").starts_with("HTTP/1.0 200"));
 
