@@ -37,16 +37,7 @@ impl<Tag> Writer<Tag> {
         mut gate: impl FnMut(usize, Time, Duration) -> Option<Verdict>,
     ) -> Step<'_> {
         self.polled_at = now;
-        if let Some((time_ms, asked_at)) = self.new_stamp.take() {
-            self.stamp = Some(Stamp { time_ms, asked_at, heard_at: now });
-        }
-        if let Some((stamp, asked_at)) = self.new_term_stamp.take() {
-            self.term_stamps =
-                [Some(HeardStamp { stamp, asked_at, heard_at: now }), self.term_stamps[0]];
-        }
-        if let Some(trail) = &mut self.trail {
-            trail.note(self.sighted.max(self.known.position), now);
-        }
+        self.date_news(now);
         if let Some(flush) = self.delayed_flushes.back_mut().filter(|it| now < it.due_at) {
             flush.last_number = self.writes_taken;
         }
@@ -108,6 +99,20 @@ impl<Tag> Writer<Tag> {
             return Step::Pause;
         }
         Step::Wait
+    }
+
+    /// Notes that the stamps and positions of its last answers had come by `now`.
+    fn date_news(&mut self, now: Time) {
+        if let Some((time_ms, asked_at)) = self.new_stamp.take() {
+            self.stamp = Some(Stamp { time_ms, asked_at, heard_at: now });
+        }
+        if let Some((stamp, asked_at)) = self.new_term_stamp.take() {
+            self.term_stamps =
+                [Some(HeardStamp { stamp, asked_at, heard_at: now }), self.term_stamps[0]];
+        }
+        if let Some(trail) = &mut self.trail {
+            trail.note(self.sighted.max(self.known.position), now);
+        }
     }
 
     /// A delayed flush that falls due while it waits will run at once. So it must now follow the

@@ -33,7 +33,7 @@ const CAPACITY: Capacity = Capacity {
     is_stopping: false,
     is_reserved: false,
     saved_map_digest: None,
-    newest_format: 13,
+    newest_format: 14,
 };
 
 struct Fleet {
