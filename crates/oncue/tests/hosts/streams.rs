@@ -183,13 +183,17 @@ async fn a_reader_that_stops_holds_up_its_writer_and_no_call_though_there_is_one
             }
         }
     };
-    let pair = Pair::new(echo().handle_stream(COUNT, endless).slots(slots.clone()));
+    let pair = Pair::new(mirror().handle_stream(COUNT, endless).slots(slots.clone()));
+    // A stream whose reader has no room makes no pull, so this one keeps one waiting.
+    let _quiet = mirrored(&pair).await;
     let mut numbers = pair.client.open_with(&pair.shard, COUNT, 0).await.unwrap();
     let pulls = || {
         let methods = pair.server.stats().services.remove(0).methods;
         methods.iter().find(|it| it.name == "stream.pull").unwrap().answered
     };
-    wait_until("its pulls have come back empty", || sent.load(SeqCst) > 0 && pulls() > 5);
+    wait_until("its writer has begun", || sent.load(SeqCst) > 0);
+    let before = pulls();
+    wait_until("pulls have come back empty", || pulls() > before + 5);
     // A second attempt would be counted too.
     let once = pair.client.with_hedging(false).with_retries(false);
     let call = once.call(&pair.shard, ECHO, pattern(3));
