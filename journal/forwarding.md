@@ -57,6 +57,37 @@ The forwarder is the server behind an `oncue-tonic` service, so metadata, traces
 - **grpcio ends a late call twice**, at its deadline and again when the program gets to it. If the host's reset had crossed the first, h2 took the second for a fault of the connection, and other writes ended in doubt. It showed in 2 of 52 runs of the test that holds the GIL. The host now has h2 forget a stream as soon as it is reset.
 - **One call with 30 KB of metadata failed another caller's write**, which had run, as `RESOURCE_EXHAUSTED`. Bad base64 in metadata ends grpcio's connection too. A limit in the host would have refused calls that Go's servers take, so such a call gets a connection of its own. grpcio may then take it, since its limit applies only once its settings are acknowledged.
 
+## A connection for each call
+
+Later tests with tonic, grpc-go, grpc-js and grpcio 1.86 showed that [clients shared a connection's fate](bugs/forwarded-clients-shared-a-connections-fate.md). The host had three ways to hold a connection: one for all unary calls, lines of 100 streams, and one alone for odd metadata. One pool replaced them.
+
+| option | result |
+|---|---|
+| Share, with at most 20 calls and a count of resets on each connection | Not built by itself. It needs a rule for each server's limit, and does nothing for an unread upload. |
+| Let no upload take all of a shared window | Not built. A server returns its window only in large parts, so each upload needs a good share, and a few stalled ones fill it. |
+| Only streams that send get their own connection | Not built. A host without descriptors does not know which those are, and a cancelled download still sends a reset for each late frame. |
+| Always a connection for each call | Not built. Thousands of watches would pass the 1,024 files that many servers have. |
+| A connection for each call, and the first option beyond 256 | Chosen. |
+
+Calls and streams went from a Go client through a gateway and a host to a Go server. Each cell has three runs of 2 s, taken in turn, in the dev profile **at a load average of 170 on 32 cores**. The later build also has other changes to streams, to the gateway and to the host, so the figures are not this change's alone.
+
+| | before | after |
+|---|---|---|
+| a lone call: median, in ms | 1.49, 1.80, 1.90 | 2.06, 1.56, 2.11 |
+| 32 callers: calls in 2 s | 6,454, 6,909, 6,555 | 5,950, 6,306, 5,272 |
+| the same: the host's CPU for a call, in µs | 161, 155, 160 | 188, 193, 193 |
+| the same: the server's | 116, 123, 122 | 227, 232, 231 |
+| a lone stream of one message: median, in ms | 2.45, 2.22, 2.33 | 2.77, 2.62, 2.72 |
+| a lone download of 16 MiB: median, in ms | 95, 94, 112 | 93, 94, 121 |
+
+The cost is in calls that come together, which no longer share reads and writes of a socket. It nearly doubles the CPU of a server whose handler does nothing. Small unary calls could share earlier than streams do, which was not tried.
+
+A unary response's window fell from 8 MiB to a stream's 256 KiB, since any connection may serve either. That matters only if the server is on another machine.
+
+With 600 streams at once, a tenth of them cancelled, at a Go server that retired its connections every 200 ms, none of the other 6,595 failed. Nor did any of 11,247 unary calls there.
+
+**A refused write is still not sent again.** Nothing new shows that `REFUSED_STREAM` proves it never ran. With a connection of its own it met no refusal: at grpcio 1.86 with a limit of 8, all 1,264 writes succeeded beside another client's late reads. A `GOAWAY`'s last stream is now believed whatever its code, as HTTP/2 has it.
+
 ## Not done
 
-TLS and Unix sockets to the server, slots that several services share, and a count of slots that adapts. No server but grpcio and h2's was tried.
+TLS and Unix sockets to the server, slots that several services share, and a count of slots that adapts. Java's and .NET's servers were not tried.

@@ -42,7 +42,8 @@ impl Connection {
     pub(crate) async fn open(address: SocketAddr) -> Result<Self, Error> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        // Each cancelled call closes one, which must not hold its port for a minute.
+        // Each cancelled call closes one, which must not hold its port for a minute. And if this
+        // host is killed, Node takes an orderly close for the end of a whole upload.
         socket.set_zero_linger()?;
         let (connection, mut pings) = Self::over(socket, address).await?;
         pings.ping(h2::Ping::opaque()).await?;
@@ -113,7 +114,7 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    /// Never with `CANCEL`, which a tonic server takes for the end of a whole upload.
+    /// Never with `CANCEL`, which tonic's and Node's servers take for the end of a whole upload.
     pub(crate) fn abort(&mut self) {
         self.stream.send_reset(Reason::INTERNAL_ERROR);
     }
