@@ -1,5 +1,6 @@
 //! A client in the sense of the promises.
 
+use std::num::NonZero;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
@@ -14,7 +15,7 @@ use oncue_sync::plain::Mutex;
 use super::barrier::Barrier;
 use super::batch::Batch;
 use super::cache::Cache;
-use super::item::{Item, ReadSink};
+use super::item::{Item, ReadSink, SharedItem};
 use super::page::{Found, PageReader, add_write};
 use super::position::Position;
 use super::quota::Quota;
@@ -35,6 +36,8 @@ pub struct Session {
     writers: ShardWriters,
     deadline: Time,
     timing: Option<Timing<Time>>,
+    /// Its number or zero, and whether it sends a load.
+    connection: (u32, bool),
     quota: Option<Arc<dyn Quota>>,
 }
 
@@ -54,6 +57,7 @@ impl Session {
             writers: ShardWriters::own(),
             deadline: Time::NEVER,
             timing: None,
+            connection: (0, false),
             quota: None,
         }
     }
@@ -100,6 +104,30 @@ impl Session {
     #[must_use]
     pub fn shared_sibling(&self) -> Self {
         Self { writers: ShardWriters::shared(self.shard_count()), ..self.sibling() }
+    }
+
+    /// The same [shared sibling](Self::shared_sibling), for one of its proxy's clients. A patient
+    /// write that is late runs only if its shard can show that it undoes no other client's change,
+    /// and otherwise ends as [`OVERTAKEN`](crate::OVERTAKEN).
+    #[must_use]
+    pub fn for_connection(&self, number: NonZero<u32>) -> Self {
+        Self { connection: (number.get(), false), ..self.clone() }
+    }
+
+    /// The same, for writes that the proxy has left in their socket until the store had room. Two
+    /// such loads do not fail each other for a short wait.
+    #[must_use]
+    pub fn in_load(self) -> Self {
+        Self { connection: (self.connection.0, true), ..self }
+    }
+
+    /// Has a shared sibling note how far it has seen a shard come. Its writes that are late later on
+    /// then need not fail for the changes so far.
+    ///
+    /// # Panics
+    /// If the cache has no such shard.
+    pub fn note_position(&self, shard: usize) {
+        self.writers.of(&self.routes, shard).stir();
     }
 
     /// Reads a key from any replica that has everything that this session has seen.
@@ -264,7 +292,7 @@ impl Session {
             return done(Outcome::Response(error));
         }
         self.writers.of(&self.routes, shard).write(
-            (write, self.timing),
+            (write, self.timing, self.connection),
             self.deadline,
             retry,
             caller,
@@ -320,20 +348,40 @@ type Outcomes = Vec<Outcome<Option<Item>>>;
 type Gathered = std::pin::Pin<Box<dyn Future<Output = Outcomes> + Send + Sync>>;
 
 /// Hears the end of one read.
-struct Single(Mutex<Option<oneshot::Sender<Outcome<Option<Item>>>>>);
+struct Single(Mutex<Option<oneshot::Sender<Heard>>>);
+
+enum Heard {
+    Own(Outcome<Option<Item>>),
+    /// It is copied only when its reader takes it.
+    Shared(SharedItem),
+}
 
 impl Single {
     fn new() -> (Arc<Self>, impl Future<Output = Outcome<Option<Item>>>) {
         let (sender, receiver) = oneshot::channel();
-        let outcome = async { receiver.await.unwrap_or(Outcome::Timeout) };
+        let outcome = async {
+            match receiver.await {
+                Ok(Heard::Own(outcome)) => outcome,
+                Ok(Heard::Shared(found)) => Outcome::Response(Ok(Some(found.item().into()))),
+                Err(_) => Outcome::Timeout,
+            }
+        };
         (Arc::new(Self(Mutex::new(Some(sender)))), outcome)
+    }
+
+    fn tell(&self, heard: Heard) {
+        let sender = self.0.lock().take().expect("a read ends once");
+        // The caller may have stopped waiting.
+        let _ = sender.send(heard);
     }
 }
 
 impl ReadSink for Single {
     fn finish(&self, _: u64, outcome: Outcome<Option<ItemRef<'_>>>) {
-        let sender = self.0.lock().take().expect("a read ends once");
-        // The caller may have stopped waiting.
-        let _ = sender.send(outcome.and_then(|item| Ok(item.map(Item::from))));
+        self.tell(Heard::Own(outcome.and_then(|item| Ok(item.map(Item::from)))));
+    }
+
+    fn finish_shared(&self, _: u64, found: &SharedItem) {
+        self.tell(Heard::Shared(found.clone()));
     }
 }

@@ -34,6 +34,7 @@
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
+//! | `tenure` | when a recorder stands in for those before it |
 //! | `lookout` | asking outsiders whether a pair may go on without its third |
 //! | `unwitnessed` | the record of a small cluster, which keeps it in etcd |
 //! | `verdict`, `lapse` | whether a replica may serve, why not, and since when |
@@ -78,6 +79,7 @@ mod recorder;
 pub(crate) mod records;
 mod reservation;
 pub(crate) mod roll_call;
+pub mod rules;
 mod scans;
 mod scrub_stats;
 mod scrubber;
@@ -87,6 +89,7 @@ mod slot;
 mod slots;
 mod spinner;
 mod status;
+pub(crate) mod tenure;
 mod turned_away;
 mod unwitnessed;
 mod usage;
@@ -165,6 +168,7 @@ impl Server {
         check_routes(&config.map, &held, &client)?;
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &held, None)?;
+        disk.check_foundings(&config.map)?;
         let (records, epochs) = disk.load_records(&config.map)?;
         shared.records.store(Arc::new(records));
         *shared.vouching.lock() = Vouching::new(epochs);
@@ -305,6 +309,7 @@ impl Server {
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
     /// part in no recovery election.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
+        map.check_keeps_foundings(&self.shared.map.load())?;
         exit_on_panic("following the map", || self.keeper.lock().follow(map))
     }
 
@@ -353,6 +358,7 @@ impl Server {
             && !self.needs_restart()
             && !self.shared.copies.is_warming()
             && self.has_disk_room()
+            && !self.cannot_save_records()
             && self.stalled_shards().next().is_none()
             && members.all(|slot| status::is_ready(&self.shared, &slot))
     }
@@ -378,6 +384,11 @@ impl Server {
     /// Whether its disk has room for writes other than deletes.
     pub fn has_disk_room(&self) -> bool {
         self.shared.disk_verdict.load().has_room
+    }
+
+    /// Whether it is a recorder whose disk has long taken no records, so that it gives no warrant.
+    pub fn cannot_save_records(&self) -> bool {
+        self.shared.vouching.lock().cannot_save(crate::now())
     }
 
     /// Whether it waits for etcd, and has reason to think that its copy of the map is old.

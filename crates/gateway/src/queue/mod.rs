@@ -37,6 +37,8 @@ pub(crate) struct Queue {
     doubted_before: usize,
     /// A quiet read that has failed, and whose error waits for the end of its batch.
     failed_read: Option<Box<Slot>>,
+    /// That of its last binary request.
+    last_opaque: u32,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -63,6 +65,8 @@ pub(crate) struct Load {
 struct Slot {
     form: Form,
     frame: Option<Box<Frame>>,
+    /// Its client is known by its count of requests in the opaque's upper half, even as that wraps.
+    is_of_libmemcached: bool,
     noreply: bool,
     deadline: Time,
     started_at: Time,
@@ -104,9 +108,15 @@ impl Queue {
         self.load.reads += load.reads;
         self.load.writes += load.writes;
         self.load.write_bytes += load.write_bytes;
+        let is_of_libmemcached = frame.as_ref().is_some_and(|frame| {
+            let last = std::mem::replace(&mut self.last_opaque, frame.opaque);
+            let opaque = if frame.opaque == 0 { last } else { frame.opaque };
+            opaque != 0 && opaque as u16 == 0
+        });
         self.slots.push_back(Slot {
             form,
             frame,
+            is_of_libmemcached,
             noreply,
             deadline,
             started_at,
@@ -141,6 +151,20 @@ impl Queue {
 
     pub(crate) fn has_departed(&self, request: usize) -> bool {
         request < self.first_request
+    }
+
+    /// Whether this request, which has an open step, is a write that gets no reply in any case.
+    pub(crate) fn is_noreply_write(&self, request: usize) -> bool {
+        match request.checked_sub(self.first_request) {
+            Some(index) => self.slots[index].noreply && self.slots[index].is_in_background(),
+            None => self.departed.has_noreply(request),
+        }
+    }
+
+    /// Whether a client waits for the reply to any later request.
+    pub(crate) fn owes_reply_after(&self, request: usize) -> bool {
+        let mut later = self.slots.iter().skip((request + 1).saturating_sub(self.first_request));
+        self.failed_read.is_some() || later.any(|slot| !slot.is_in_background())
     }
 
     fn record_departed(&mut self, request: usize, result: &Result<Answer, Failure>) {
@@ -379,7 +403,7 @@ impl Slot {
 
     /// Its frame, if it is a binary read whose client knows its reply only by the key.
     fn batch_frame(&self) -> Option<&Frame> {
-        self.keyed_read_frame().filter(|frame| frame.opaque == 0)
+        self.keyed_read_frame().filter(|frame| frame.opaque == 0 && !self.is_of_libmemcached)
     }
 
     fn keyed_read_frame(&self) -> Option<&Frame> {
@@ -388,9 +412,9 @@ impl Slot {
     }
 
     /// libmemcached, which pylibmc and PHP use, mostly takes a read's error for a miss, and notices
-    /// only an end with no reply. It is known by its count of requests in the opaque's upper half.
+    /// only an end with no reply.
     fn failure_that_passes_for_miss(&self) -> Option<&Failure> {
-        self.keyed_read_frame().filter(|frame| frame.opaque != 0 && frame.opaque as u16 == 0)?;
+        self.keyed_read_frame().filter(|_| self.is_of_libmemcached)?;
         match self.form {
             Form::Rejected(Rejection::NoRoomForKeys) => Some(&Failure::OutOfMemory),
             _ => self.failure.as_ref(),

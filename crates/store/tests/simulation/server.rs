@@ -20,6 +20,7 @@ const LIMITS: Limits = Limits {
     log_on_disk_bytes: 30_000,
     clients: 64,
     changes: 1 << 14,
+    rivals: 1 << 14,
     waiting: 64,
     waiting_bytes: 1 << 20,
     is_volatile: false,
@@ -60,6 +61,8 @@ pub(crate) struct Server {
     pub(crate) clock_offset: Duration,
     /// A start without a proof follows a reboot, which gives the monotonic clock a new origin.
     pub(crate) boot: u64,
+    /// How many processes it has had.
+    pub(crate) starts: u64,
     /// The wall clock is this far ahead of the world's.
     pub(crate) wall_offset: Duration,
     /// If not, its replica saves no dates.
@@ -108,6 +111,7 @@ impl Server {
             ledger: Ledger::default(),
             clock_offset,
             boot: 0,
+            starts: 0,
             // No two machines' wall clocks agree.
             wall_offset: Duration::from_secs(1_800_000_000 + 977 * rank as u64),
             tells_clocks: true,
@@ -149,6 +153,7 @@ impl Server {
     }
 
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
+        self.starts += 1;
         let boot = random.random_range(0..1 << 40);
         if !self.has_proof {
             (self.boot, self.clock_offset) = (boot, Duration::from_micros(boot));
@@ -175,7 +180,7 @@ impl Server {
     pub(crate) fn settings(&self, initial: Table) -> Settings {
         let Self { rank, replicas, member, .. } = *self;
         let (is_volatile, changes) = (self.quota_bytes.is_some(), self.changes_max);
-        let limits = Limits { is_volatile, changes, ..LIMITS };
+        let limits = Limits { is_volatile, changes, rivals: changes, ..LIMITS };
         Settings { rank, replicas, member, roster: self.map.0, initial, limits }
     }
 
