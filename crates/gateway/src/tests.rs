@@ -8,8 +8,8 @@ mod unread;
 use std::io::Write as _;
 
 use bytes::Bytes;
-use oncue::Outcome;
-use oncue_cache::{Change, Portion, Reply, Timing, Write, shard_of};
+use oncue::{CallError, ErrorKind, Outcome};
+use oncue_cache::{Change, OVERTAKEN, Portion, Reply, Timing, Write, shard_of};
 use oncue_sync::plain::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex};
 use tokio::task::JoinHandle;
@@ -33,6 +33,9 @@ const TAKEN_KEY: &str = "taken";
 /// The same, but only after the timeout.
 const SLOW_KEY: &str = "slow";
 
+/// A write to it is late, and has met a rival.
+const OVERTAKEN_KEY: &str = "overtaken";
+
 type Started = (Write, Option<Timing<Time>>);
 
 /// Has two shards, of which the first is away.
@@ -51,12 +54,17 @@ impl Store for Recorder {
         let fails = write.key[..] == *FAILING_KEY.as_bytes();
         let is_slow = write.key[..] == *SLOW_KEY.as_bytes();
         let is_taken = write.key[..] == *TAKEN_KEY.as_bytes();
+        let is_overtaken = write.key[..] == *OVERTAKEN_KEY.as_bytes();
         // Only the gateway's own probes of silent shards have a space.
         if !write.key.contains(&b' ') {
             self.started.lock().push((write, self.timing));
         }
         match shard {
             _ if fails => Box::pin(async { Outcome::Timeout }),
+            _ if is_overtaken => {
+                let error = CallError { kind: ErrorKind::Service, message: OVERTAKEN.into() };
+                Box::pin(async { Outcome::Response(Err(error)) })
+            }
             _ if is_slow => Box::pin(async {
                 sleep(2500 * MS).await;
                 Outcome::Response(Ok(Reply::NotStored))
@@ -293,17 +301,19 @@ async fn a_reset_counts_against_a_stop_though_a_reply_meets_it_first() {
 
 #[tokio::test]
 async fn a_stop_sends_no_close_notify_to_a_client_that_may_have_closed_behind_quiet_writes() {
-    for is_fenced in [false, true] {
+    for end in ["", "mn\r\n", "version\r\n"] {
         let (acceptor, connector) = tls_pair();
         let rig = Rig::new(Some(acceptor));
         let client = rig.connect().await.0;
         let mut client = connector.connect("gateway".try_into().unwrap(), client).await.unwrap();
-        let requests = quiet_set(1, 1) + if is_fenced { "mn\r\n" } else { "" };
+        let requests = quiet_set(1, 1) + end;
         client.write_all(requests.as_bytes()).await.unwrap();
         rig.await_writes(1).await;
         rig.shared.stopping_since.get_or_init(clock::now);
-        let end = client.read_to_end(&mut Vec::new()).await.map_err(|it| it.kind());
-        assert_eq!(end, if is_fenced { Ok(4) } else { Err(io::ErrorKind::UnexpectedEof) });
+        let mut replies = Vec::new();
+        let error = client.read_to_end(&mut replies).await.err().map(|it| it.kind());
+        assert_eq!(error, (end != "version\r\n").then_some(io::ErrorKind::UnexpectedEof));
+        assert_eq!(replies.is_empty(), end.is_empty());
     }
 }
 

@@ -1,9 +1,12 @@
 //! Which servers watch over the others.
 
+use std::collections::BTreeSet;
+
 use oncue_store::{LARGE_CLUSTER, REPLICAS_MAX, Roster, WarrantNeed, encode, warrant_quorum};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ServerEntry, ServerState, ShardMap};
+use crate::unique::unique;
 
 const STEWARDS: usize = 3;
 /// So that every shard has three that do not hold it.
@@ -16,16 +19,9 @@ impl ShardMap {
     /// That takes four servers that [count](Self::counts). One that only records is outside every
     /// shard, so it is enough by itself.
     pub fn has_recorder_quorum(&self) -> bool {
-        let only_records = |it: &ServerEntry| it.recorder_only && it.state == ServerState::Active;
         self.has_format_13()
-            && (self.counted().nth(REPLICAS_MAX).is_some() || self.servers.iter().any(only_records))
-    }
-
-    /// Whether one more active server would give it [that](Self::has_recorder_quorum).
-    pub fn is_one_short_of_quorum(&self) -> bool {
-        self.has_format_13()
-            && self.counted().count() == REPLICAS_MAX
-            && !self.has_recorder_quorum()
+            && (self.counted().nth(REPLICAS_MAX).is_some()
+                || self.counted().any(|it| it.recorder_only))
     }
 
     /// Whether a server is part of the cluster's size, on which the rules for warrants depend. Only
@@ -38,8 +34,7 @@ impl ShardMap {
         let server = &self.servers[index];
         match server.state {
             ServerState::Active => true,
-            ServerState::Filling => server.stays_counted,
-            ServerState::Gone => server.stays_counted || self.has_replicas(index),
+            ServerState::Filling | ServerState::Gone => server.stays_counted,
             ServerState::Draining | ServerState::ReplacedBy(_) => false,
         }
     }
@@ -82,13 +77,34 @@ impl ShardMap {
         }
     }
 
-    /// A hash of who the recorders are, if a warrant takes half of them.
-    pub(crate) fn panel(&self) -> Option<u64> {
-        (self.has_format_13() && self.counted().count() >= LARGE_CLUSTER).then(|| {
-            let mut ids = Vec::from_iter(self.recorders().iter().map(|&it| self.servers[it].id()));
-            ids.sort_unstable();
-            xxh3_64(&encode(&ids))
-        })
+    /// The servers that no operator has [released](ServerEntry::is_released).
+    pub fn unreleased(&self) -> impl Iterator<Item = &ServerEntry> {
+        self.servers.iter().filter(|it| !it.is_released())
+    }
+
+    /// Whether so many servers count that a warrant takes half of the recorders.
+    pub fn is_large(&self) -> bool {
+        self.has_format_13() && self.counted().nth(LARGE_CLUSTER - 1).is_some()
+    }
+
+    /// A hash of who the recorders are, and of whether the cluster [is large](Self::is_large). Its
+    /// [stamp](Self::stamp_panel) keeps it from ever coming back. There is none before format 13.
+    pub fn stamped_panel(&self) -> Option<u64> {
+        self.unstamped_panel().map(|it| xxh3_64(&encode(&(it, self.addenda.panel_stamp))))
+    }
+
+    /// Draws a new stamp if the panel differs from that of the map `before`. Otherwise a recorder
+    /// that returns would be believed for the time in which it was none. Every edit ends with this.
+    pub fn stamp_panel(&mut self, before: &Self) {
+        if self.unstamped_panel() != before.unstamped_panel() {
+            // TOML has no larger numbers.
+            self.addenda.panel_stamp = Some(unique::<u64>() >> 1);
+        }
+    }
+
+    fn unstamped_panel(&self) -> Option<(Vec<u32>, bool)> {
+        let ids = || self.recorders().into_iter().map(|it| self.servers[it].id());
+        self.has_format_13().then(|| (Vec::from_iter(BTreeSet::from_iter(ids())), self.is_large()))
     }
 
     /// The servers that act as stewards: the first that hold shards, in different domains if there
@@ -185,11 +201,27 @@ mod tests {
     }
 
     #[test]
+    fn a_panel_changes_only_with_the_recorders_and_never_comes_back() {
+        let mut map = racks(3, 3);
+        let mut panels = vec![map.stamped_panel()];
+        for (server, state) in
+            [(8, ServerState::Gone), (1, ServerState::Gone), (1, ServerState::Active)]
+        {
+            let before = map.clone();
+            map.set_state(server, state);
+            map.stamp_panel(&before);
+            panels.push(map.stamped_panel());
+        }
+        assert_eq!(map.recorders(), racks(3, 3).recorders());
+        assert!(panels[0] == panels[1] && panels[1..].iter().all_unique());
+    }
+
+    #[test]
     fn a_fourth_server_counts_once_it_is_filled_or_if_it_only_records() {
         let mut map = racks(3, 1);
         let fourth = ServerEntry::new("r", ([10, 0, 0, 2], 1).into());
         map.servers.push(ServerEntry { state: ServerState::Filling, ..fourth.clone() });
-        assert!(map.is_one_short_of_quorum() && !map.has_recorder_quorum());
+        assert!(!map.has_recorder_quorum());
         map.servers[3] = ServerEntry { recorder_only: true, ..fourth };
         assert_eq!((map.warrant_need(), map.recorders()), (WarrantNeed::Always, vec![0, 1, 2, 3]));
         for state in [ServerState::Gone, ServerState::Filling] {
@@ -199,9 +231,12 @@ mod tests {
     }
 
     #[test]
-    fn four_servers_need_their_recorders_while_one_that_is_gone_still_holds_replicas() {
-        let mut map = racks(4, 1);
-        map.servers[2].state = ServerState::Gone;
-        assert!(map.has_recorder_quorum());
+    fn a_server_that_is_gone_counts_only_if_it_did_before() {
+        for (state, counts) in [(ServerState::Active, true), (ServerState::Filling, false)] {
+            let mut map = racks(4, 1);
+            map.servers[2].state = state;
+            map.set_state(2, ServerState::Gone);
+            assert_eq!(map.has_recorder_quorum(), counts);
+        }
     }
 }

@@ -112,6 +112,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let survey = Survey::take_within(&host.client(), &map, timeout / 2);
             survey.check_allowed()?;
             let choice = epochs::choose(&map, &survey, (&cache, shard), &server)?;
+            source.check_not_set_back(survey.latest_version())?;
             set_aside::check(&host.client(), (&map, &survey), &[&choice.replica])?;
             trust(&source, &host.client(), choice, force)
         }
@@ -182,7 +183,7 @@ async fn survey(map: &Arc<ShardMap>, caller: &Caller) -> Findings {
     let Findings { mut replicas, mut missing, mut failures } = Findings::default();
     for (server, result) in calls.join_all().await {
         match result {
-            Ok((statuses, _, caches, _)) => {
+            Ok((statuses, _, caches, ..)) => {
                 replicas.extend(statuses);
                 missing.extend(missing_replicas(map, &server.name, &caches));
             }

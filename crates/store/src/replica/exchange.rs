@@ -77,7 +77,7 @@ impl Replica {
         self.doubt_span(sender.span_in_doubt);
         self.handle_body((from, &sender), body, echo.unwrap_or(0), arrived_at);
         self.tend_stamps();
-        self.hear_clock(from, &sender, time);
+        self.hear_clock((from, &sender), time, echo.unwrap_or(0));
         self.offer_log_to(rank, &sender, verdict);
     }
 
@@ -197,7 +197,9 @@ impl Replica {
         match kind {
             Kind::Heartbeat | Kind::Append if !self.leads() => {
                 self.hear_leader(sender.commit, arrived_at.min(latest_date));
-                self.promises.log_kept_after = sender.handing.log_kept_after;
+                // A restart would load all that is named here, though memory had no room for it.
+                let is_held = |&index: &u64| self.node.store().offset_after(index).is_some();
+                self.promises.log_kept_after = sender.handing.log_kept_after.filter(is_held);
                 if kind == Kind::Append {
                     self.drop_needless_acknowledgement(from, committed_before);
                 }
