@@ -59,6 +59,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [forwarding](forwarding.md): slots, and an unchanged gRPC server behind a host.
 - [streams](streams.md): streams on ordinary calls, and their cost beside HTTP/2.
 - [page-method](page-method.md): a page from any language, and what forwarding costs.
+- [streams-under-load](streams-under-load.md): the window that a caller's streams share, joining short frames, and a gateway's downloads.
 
 ## The store and the fleet
 
@@ -126,6 +127,11 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [shard-count](shard-count.md): why an operator sets it, and what a switch costs.
 - [mistakes](mistakes.md): a wrong secret, a long deadline and a debug build, and how each says what it is.
 - [etcd-client](etcd-client.md): TLS and logins, and building without `protoc`.
+- [handovers](handovers.md): who must be waited for after a power cut, and the search in a changing fleet.
+- [judging-edits](judging-edits.md): one judge for every change of the servers.
+- [replicas-a-server](replicas-a-server.md): how many replicas a server may hold.
+- [memory-pools](memory-pools.md): one budget for a server's catch-ups, and what bounds every other pool.
+- [rivals](rivals.md): late writes are judged by log positions, and fail in doubt.
 
 ## Measuring and checking
 
@@ -160,6 +166,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [each-file-call](each-file-call.md): an error, a kill and a power cut at each call of the disk layer.
 - [one-search](one-search.md): every fault, command, cache and client in one search of that simulation.
 - [newcomer](newcomer.md): a model's trial of the manual, without the code, and where it stuck.
+- [admitted-faults](admitted-faults.md): what became of the crashes and gaps in security that these pages had admitted.
 
 ## Bugs
 

@@ -1,8 +1,24 @@
 # The promises, and their verdicts
 
-## The last audit, of `1fc5a757`
+## The last audit, of `2eaeb485`
 
-A model that wrote none of the code listed the promises of the brief and the manual, and recorded clients of real processes under faults. It took first what is new since `0d5881fc`. The sections after this one are earlier audits, whose verdicts stand for what this one did not check.
+A model that wrote none of the code recorded clients of real processes, on three shared CPUs. It used the earlier checkers unchanged, and could judge no rate or short time limit. It is from before format 14, handovers and the budget for catch-ups, each of which had a tester of its own.
+
+| record | size | faults |
+|---|---|---|
+| A durable and a volatile cache, on 3 to 7 servers. Some runs had far servers, drifting clocks, read copies, or disks that drop what is not flushed. | 4.66 million requests in 15 runs | 311, with 36 drains and additions, 15 forced recoveries and 45 power cuts or reboots |
+| Three memcached protocols | 375,000 requests | gateways that were cut off |
+| A plain service | 854,000 calls | 168 |
+
+**Kept.** No saved write was lost, and none ran twice or after a refusal. A client's writes kept their order. No read went back or was over a second stale, through sessions, tokens, hot keys and copies. A pair whose clocks were 5.9% slow stopped within 3.7 s of its cut, and the forced recovery first wrote at 5.2 s.
+
+**Broken, and since mended.** [Late `noreply` writes](bugs/a-late-write-undoes-a-confirmed-change.md) undid 84 of about 15,500 contested keys. [A delayed follower served expired values](bugs/a-delayed-follower-serves-expired-values.md). [Moves did not end](bugs/a-slow-follower-stops-every-move.md) beside a slow or distant follower.
+
+**Seen once, and untraced.** A follower 100 ms away kept up with only 8 MB a second, and the near one's death then stopped writes for 10 s.
+
+## The audit of `1fc5a757`
+
+A model that wrote none of the code listed the promises of the brief and the manual, and recorded clients of real processes under faults. It took first what is new since `0d5881fc`. The later sections are earlier audits, whose verdicts stand for what this one did not check.
 
 **No run lost a saved write, ran a write twice or gave a wrong answer.** The promises on time were missed. All nodes ran on eight CPUs of a machine that other work kept at a load of 50 to 275, so those misses say little about servers that have CPUs of their own.
 

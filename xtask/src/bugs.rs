@@ -153,13 +153,15 @@ mod tests {
     }
 
     #[test]
-    fn the_readme_names_each_open_loss_or_wrong_answer_and_counts_the_other_bugs() {
+    fn the_readme_names_each_open_loss_or_wrong_answer_and_folds_the_other_bugs() {
         let (readme, issues) = (read("README.md"), read("docs/known-issues.md"));
         let distinct = |text| BTreeSet::from_iter(bugs_linked_from(text));
         let wrong = distinct(section(&issues, "Can lose a write, run it twice or answer wrongly"));
-        assert_eq!(distinct(&readme), wrong, "the README must link these bugs, and no other");
-        let others = distinct(&issues).difference(&wrong).count();
-        let link = format!("[{others} other known issues](docs/known-issues.md");
-        assert!(readme.contains(&link), "the README must have the link {link})");
+        let (shown, folded) = readme.split_once("<details>").expect("the README has a folded list");
+        assert_eq!(distinct(shown), wrong, "the README must link these bugs, and no other");
+        let others = &distinct(&issues) - &wrong;
+        assert_eq!(distinct(folded), others, "the README's folded list must link these bugs");
+        let count = format!("<summary>{} other known issues", others.len());
+        assert!(folded.contains(&count), "the README must say {count}");
     }
 }
