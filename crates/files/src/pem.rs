@@ -15,10 +15,10 @@ const END: &str = "-----END ";
 /// Reads a PEM file, and returns its sections in the form that every parser takes. It fails if any
 /// section is damaged, and never quotes the file. Lines that begin with `#` are comments.
 pub fn read_pem(file: impl Read) -> io::Result<String> {
-    // Each of the joined files may have had its own mark.
-    let text = String::from_utf8_lossy(&read_as_utf8(file)?).replace('\u{feff}', "");
-    let lines = text.split(['\r', '\n']).map(str::trim).filter(|line| !line.starts_with('#'));
-    let text = Vec::from_iter(lines).join("\n");
+    let whole = decode(file)?;
+    let lines = whole.split(['\r', '\n']).map(str::trim);
+    let (comments, lines): (Vec<_>, Vec<_>) = lines.partition(|line| line.starts_with('#'));
+    let text = lines.join("\n");
     let mut parts = text.split(BEGIN);
     let mut before = parts.next().unwrap_or_default();
     let mut sections = String::new();
@@ -32,7 +32,26 @@ pub fn read_pem(file: impl Read) -> io::Result<String> {
         sections += &format!("{BEGIN}{label}{DASHES}\n{body}\n{END}{label}{DASHES}\n");
         before = after;
     }
+    let is_turned_off = |line: &&&str| line.trim_start_matches(['#', ' ']).starts_with(BEGIN);
+    let starts = text.matches(BEGIN).count() + comments.iter().filter(is_turned_off).count();
+    if whole.matches(END).count() > starts {
+        return Err(invalid("one of its sections has lost its first line"));
+    }
     Ok(sections)
+}
+
+/// It fails if a file in another encoding, or in DER, has been joined to the first.
+fn decode(mut file: impl Read) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let text = String::from_utf8_lossy(&read_as_utf8(&bytes[..])?).into_owned();
+    // UTF-16 has zeros and no narrow text, and every DER has a byte of 2.
+    let narrow = String::from_utf8_lossy(&bytes);
+    let is_mixed =
+        narrow.contains(BEGIN) && narrow.trim_end_matches('\0').contains(['\0', '\u{2}']);
+    // Each of the joined files may have had its own mark.
+    let text = Some(text.replace('\u{feff}', "")).filter(|_| !is_mixed);
+    text.ok_or_else(|| invalid("a part of it is binary, or in another encoding"))
 }
 
 /// A section's label, its base64, and what follows it.
@@ -85,6 +104,21 @@ mod tests {
             assert_eq!(read_pem((first + SECOND).as_bytes()).unwrap(), SECOND);
         }
         assert!(read_pem(format!("; {FIRST}{SECOND}").as_bytes()).is_err());
+    }
+
+    #[test]
+    fn a_section_that_cannot_be_found_is_not_passed_over() {
+        let wide = |text: String| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        let plain = |text: &str| text.as_bytes().to_vec();
+        for parts in [
+            [plain(FIRST), wide(SECOND.into())],
+            [wide(format!("\u{feff}{FIRST}")), plain(&format!("{SECOND:64}"))],
+            [plain(FIRST), vec![0x30, 0x82, 0x01, 0x0a, 0x02]],
+            [plain(FIRST), plain(&SECOND[1..])],
+            [plain(FIRST), plain(&format!("# The old one.{SECOND}"))],
+        ] {
+            assert!(read_pem(&parts.concat()[..]).is_err(), "{parts:?}");
+        }
     }
 
     #[test]

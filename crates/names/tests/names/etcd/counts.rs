@@ -171,9 +171,10 @@ fn a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_bac
     let (names, gate) = etcd.names_behind_gate();
     let (_old, cut) = (etcd.first_host(&names, 2), gate.lock());
     etcd.empty();
-    let (began_at, (_caller, client)) = (std::time::Instant::now(), caller());
+    let (_caller, client) = caller();
     // One that has come and gone must not clear the way for the next.
     drop(announce_whole(&etcd.names(), 1));
+    let began_at = std::time::Instant::now();
     let _new = announce_whole(&etcd.names(), 1);
     let started = etcd.names().find("a", &client).unwrap();
     wait_for_ports(&started, &[1]);
