@@ -67,7 +67,10 @@ Later tests with tonic, grpc-go, grpc-js and grpcio 1.86 showed that [clients sh
 | Let no upload take all of a shared window | Not built. A server returns its window only in large parts, so each upload needs a good share, and a few stalled ones fill it. |
 | Only streams that send get their own connection | Not built. A host without descriptors does not know which those are, and a cancelled download still sends a reset for each late frame. |
 | Always a connection for each call | Not built. Thousands of watches would pass the 1,024 files that many servers have. |
-| A connection for each call, and the first option beyond 256 | Chosen. |
+| A connection for each call, and the first option beyond 256 | Built, and changed: see below. |
+| The same beyond 64, with fuller connections beyond 128, and none shared while an upload waits on it | Chosen. |
+
+**256 was a wrong guess.** A model that tested it put four hosts before one grpcio server. One client's 1,100 idle watches took all of that server's 1,024 files, and it never accepted again. And 256 unread uploads at tonic hung every further one, since sharing ignored whether a connection's window was shut.
 
 Calls and streams went from a Go client through a gateway and a host to a Go server. Each cell has three runs of 2 s, taken in turn, in the dev profile **at a load average of 170 on 32 cores**. The later build also has other changes to streams, to the gateway and to the host, so the figures are not this change's alone.
 

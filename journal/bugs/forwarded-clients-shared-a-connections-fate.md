@@ -16,4 +16,4 @@
 
 **Tests.** `an_upload_that_is_not_read_holds_up_no_other`, `a_cancellation_is_on_no_connection_that_another_call_uses`, and those in `crates/forward/src/lines.rs`.
 
-**Cost.** More connections and more system calls; the linked page has the figures. Beyond 256 streams at one process they share again, and at tonic an unread upload then holds up at most 15 others.
+**Cost.** More connections and more system calls; the linked page has the figures. Beyond 64 streams at one process they share again, and at tonic an upload that stalls then holds up those that already share its connection.

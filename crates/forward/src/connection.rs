@@ -1,7 +1,8 @@
 //! One connection of HTTP/2 to a process.
 
+use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub(crate) struct Connection {
     sender: SendRequest<Bytes>,
     authority: Authority,
     driver: AbortHandle,
+    /// Each upload that waits for its window holds a reference.
+    stalls: Arc<()>,
     taps: Arc<Taps>,
     _in_use: oneshot::Sender<()>,
 }
@@ -77,7 +80,7 @@ impl Connection {
             }
         });
         let (authority, driver) = (address.to_string().parse()?, driver.abort_handle());
-        Ok((Self { sender, authority, driver, taps, _in_use }, pings))
+        Ok((Self { sender, authority, driver, taps, stalls: Arc::default(), _in_use }, pings))
     }
 
     /// How many calls its server takes at once.
@@ -87,6 +90,10 @@ impl Connection {
 
     pub(crate) fn is_closed(&self) -> bool {
         self.driver.is_finished()
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        Arc::strong_count(&self.stalls) > 1
     }
 
     /// Its calls are lost.
@@ -104,16 +111,28 @@ impl Connection {
         let head = call.head(&self.authority);
         let (response, stream) =
             self.sender.clone().send_request(head, false).map_err(|_| Fault::NotTaken)?;
-        Ok((response, Sender { stream }))
+        Ok((response, Sender { stream, stalls: Arc::downgrade(&self.stalls) }))
     }
 }
 
 /// A call's request. Dropping it aborts the call, unless both sides have ended that.
 pub(crate) struct Sender {
     pub(crate) stream: SendStream<Bytes>,
+    stalls: Weak<()>,
 }
 
 impl Sender {
+    /// Waits until the server has room for some of these `bytes`, and says for how many. `None` if
+    /// it reads no more.
+    pub(crate) async fn room_for(&mut self, bytes: usize) -> Option<usize> {
+        self.stream.reserve_capacity(bytes);
+        let _stall = self.stalls.upgrade();
+        while self.stream.capacity() == 0 {
+            poll_fn(|context| self.stream.poll_capacity(context)).await?.ok()?;
+        }
+        Some(self.stream.capacity().min(bytes))
+    }
+
     /// Never with `CANCEL`, which tonic's and Node's servers take for the end of a whole upload.
     pub(crate) fn abort(&mut self) {
         self.stream.send_reset(Reason::INTERNAL_ERROR);

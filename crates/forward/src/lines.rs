@@ -18,10 +18,16 @@ use tokio::time::timeout;
 use crate::connection::Connection;
 use crate::ending::Fault;
 
-/// Calls of one [`Kind`] share once they have this many. A server often has only 1,024 files.
-pub(crate) const UNSHARED_MAX: usize = 256;
+/// Calls of one [`Kind`] share once they have this many. A server often has only 1,024 files, for
+/// all its services and hosts, and grpcio never accepts again once it has run out.
+const UNSHARED_MAX: usize = 64;
 /// tonic ends a connection on which 20 calls were reset before it got to them.
 const PLACES_MAX: usize = 16;
+/// With this many, each is filled further, up to the least that HTTP/2 advises servers to take.
+const CROWDED: usize = 128;
+const CROWDED_PLACES_MAX: usize = 100;
+/// With this many, even those with a stalled upload are shared.
+const STALLED_MAX: usize = 512;
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 /// As long as any stream waits for its other side.
 const FROZEN_AFTER: Duration = Duration::from_secs(5);
@@ -50,6 +56,11 @@ impl Line {
         self.calls + self.broken
     }
 
+    /// At tonic, an upload that waits may have taken its whole connection's window.
+    fn is_stalled(&self) -> bool {
+        self.connection.get().and_then(Option::as_ref).is_some_and(Connection::is_stalled)
+    }
+
     fn is_closed(&self) -> bool {
         self.connection.get().is_some_and(|it| it.as_ref().is_none_or(Connection::is_closed))
     }
@@ -76,7 +87,7 @@ impl Lines {
         let opened = timeout(FROZEN_AFTER, Connection::open(self.address)).await;
         let connection = opened.map_err(|_| "it is silent")?.map_err(|it| it.to_string())?;
         // Half are spare, since a server may count a call for a while after its end.
-        self.places.store((connection.streams_max() / 2).clamp(1, PLACES_MAX), Relaxed);
+        self.places.store((connection.streams_max() / 2).max(1), Relaxed);
         Ok(connection)
     }
 
@@ -102,12 +113,16 @@ impl Lines {
 
     fn to_share(&self, lines: &[Line], kind: Kind) -> Option<usize> {
         let alike = (0..lines.len()).filter(|&it| lines[it].kind == kind);
-        if alike.clone().count() < UNSHARED_MAX {
-            return None;
-        }
-        let open = alike.filter(|&it| !lines[it].is_closed());
-        let emptiest = open.min_by_key(|&it| lines[it].places_taken());
-        emptiest.filter(|&it| lines[it].places_taken() < self.places.load(Relaxed))
+        let places = match alike.clone().count() {
+            ..UNSHARED_MAX => return None,
+            UNSHARED_MAX..CROWDED => PLACES_MAX,
+            _ => CROWDED_PLACES_MAX,
+        };
+        let places = places.min(self.places.load(Relaxed));
+        let has_room = |it: &Line| it.places_taken() < places && it.broken < PLACES_MAX;
+        let open = alike.filter(|&it| has_room(&lines[it]) && !lines[it].is_closed());
+        let best = open.min_by_key(|&it| (lines[it].is_stalled(), lines[it].places_taken()));
+        best.filter(|&it| !lines[it].is_stalled() || lines.len() >= STALLED_MAX)
     }
 
     /// Closes those that have long been idle, or all idle ones if the process is down.
@@ -212,6 +227,13 @@ mod tests {
         assert_eq!(count(&lines), UNSHARED_MAX);
         let _next = lines.take(Kind::Stream, true);
         assert_eq!(count(&lines), UNSHARED_MAX + 1);
+    }
+
+    #[test]
+    fn ten_thousand_streams_take_few_of_their_servers_files() {
+        let (lines, mut streams) = full(usize::MAX);
+        streams.extend((0..10_000).map(|_| lines.take(Kind::Stream, true)));
+        assert_eq!(count(&lines), CROWDED);
     }
 
     #[test]

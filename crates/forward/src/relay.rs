@@ -53,15 +53,9 @@ impl Upload {
     /// Passes it on as the process takes it. If that stops reading, its response says why.
     async fn send(&mut self, sender: &mut Sender) {
         while !self.is_sent && !self.has_failed {
-            let stream = &mut sender.stream;
             if !self.unsent.is_empty() {
-                stream.reserve_capacity(self.unsent.len());
-                let room = poll_fn(|context| match stream.capacity() {
-                    0 => stream.poll_capacity(context),
-                    room => Poll::Ready(Some(Ok(room))),
-                });
-                let Some(Ok(room)) = room.await else { return };
-                let _ = stream.send_data(self.unsent.split_to(room.min(self.unsent.len())), false);
+                let Some(room) = sender.room_for(self.unsent.len()).await else { return };
+                let _ = sender.stream.send_data(self.unsent.split_to(room), false);
             } else if let Some(body) = &mut self.body {
                 match poll_fn(|context| Pin::new(&mut *body).poll_frame(context)).await {
                     Some(Ok(frame)) => self.take(frame.into_data().unwrap_or_default()),
@@ -73,7 +67,7 @@ impl Upload {
                     None => self.body = None,
                 }
             } else {
-                let _ = stream.send_data(Bytes::new(), true);
+                let _ = sender.stream.send_data(Bytes::new(), true);
                 self.is_sent = true;
             }
         }

@@ -159,10 +159,15 @@ async fn a_method_that_is_taken_for_unary_never_passes_part_of_an_upload_for_all
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_that_is_not_read_holds_up_no_other() {
     let mut site = Site::start(&[]).await;
-    let _stalled = site.call("Chat", &[&b"\0\0\x02\0\0"[..], &[0; 2 << 16]].concat());
-    let mut unread = site.next().await;
-    while unread.body.flow_control().available_capacity() > 0 {
-        unread.body.data().await.unwrap().unwrap();
+    // They are more than get a connection each in any case.
+    let mut stalled = Vec::new();
+    for _ in 0..80 {
+        let call = site.call("Chat", &[&b"\0\0\x02\0\0"[..], &[0; 2 << 16]].concat());
+        let mut unread = site.next().await;
+        while unread.body.flow_control().available_capacity() > 0 {
+            timeout(PATIENCE, unread.body.data()).await.unwrap().unwrap().unwrap();
+        }
+        stalled.push((call, unread));
     }
     let (_, outcome) = site.call("Chat", MESSAGE);
     let mut taken = site.next().await;
