@@ -256,3 +256,30 @@ async fn a_server_that_answers_its_check_at_all_gets_calls() {
         assert_eq!(code_of(outcome).await, Code::Ok);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known bug: an-unread-upload-holds-up-those-on-its-connection"]
+async fn an_upload_that_is_not_read_holds_up_none_of_many_that_were_open() {
+    let (mut site, mut open) = (Site::start(&[]).await, Vec::new());
+    for _ in 0..70 {
+        open.push((site.call("Chat", MESSAGE), site.next().await));
+    }
+    let _stalled = site.call("Chat", &[&b"\0\0\x02\0\0"[..], &[0; 2 << 16]].concat());
+    let mut unread = site.next().await;
+    unread.body.data().await;
+    for ((more, _outcome), mut taken) in open {
+        more.send(MESSAGE.into()).unwrap();
+        drop(more);
+        assert_eq!(taken.read_to_end().await, MESSAGE.repeat(2));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known bug: a-unary-requests-late-end-is-not-forwarded"]
+async fn a_unary_requests_late_end_reaches_its_server() {
+    let mut site = Site::start(&[]).await;
+    let (more, _outcome) = site.call("Put", MESSAGE);
+    let mut taken = site.next().await;
+    drop(more);
+    assert_eq!(taken.read_to_end().await, MESSAGE);
+}
