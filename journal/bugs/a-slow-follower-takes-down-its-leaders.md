@@ -12,4 +12,4 @@
 
 **Cost.** A shard that nearly fills its servers cannot catch up under writes of much over half the pace of its snapshot. Before, it could, at up to five times the limit. A mended follower may wait 8 s for its next attempt. Beside a full volatile cache, durable shards keep less log for a follower that is away.
 
-**What is left.** A server whose inbound link is full keeps the shards that it leads, for as long as its answers take under 800 ms. Writes to those shards are then slow or fail, which a dead server would not cause.
+**What is left.** A server whose inbound link is full [keeps the shards that it leads](a-slow-server-keeps-the-lead.md), for as long as its answers take under 800 ms. Writes to those shards are then slow or fail, which a dead server would not cause.

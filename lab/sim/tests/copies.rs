@@ -26,3 +26,14 @@ fn read_copies_do_not_overload_small_servers_that_carry_the_load_without_them() 
     let [few, many] = [3, 16].map(answered);
     assert!(few > 0.99 && many > 0.99, "{few} with three copies, and {many} with 16");
 }
+
+#[test]
+#[ignore = "known bug: a-herd-with-copies-sends-back-admitted-calls"]
+fn a_herd_with_16_copies_sends_back_under_one_admitted_call_in_10_000() {
+    let mut workload: Workload = include_str!("../../../workloads/herd.toml").parse().unwrap();
+    workload.copies = Some(16);
+    workload.set_seconds(0.05);
+    let options = Options { servers: Some(100), ..Options::default() };
+    let report = measure(&workload, &options, &mut |_| {}).unwrap();
+    assert!(report.servers.refused_after_admission <= report.calls.offered / 10_000, "{report}");
+}

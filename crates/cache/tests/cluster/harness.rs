@@ -177,6 +177,10 @@ impl Cluster {
         self.nodes[server].is_some()
     }
 
+    pub(crate) fn host(&self, server: usize) -> &Host {
+        &self.nodes[server].as_ref().unwrap().0
+    }
+
     pub(crate) fn server(&self, server: usize) -> &Server {
         &self.nodes[server].as_ref().expect("it runs").1
     }

@@ -101,3 +101,36 @@ fn alerts_fire_for_the_right_cluster_and_name_a_section_of_the_manual() {
         printed(Command::new("promtool").args(["test", "rules", cases]).output().unwrap());
     }
 }
+
+/// Service discovery drops the target of a deleted pod, so its series end and `up` is never 0.
+#[test]
+#[ignore = "known bug: no-alert-for-a-pod-that-is-gone"]
+fn an_alert_fires_for_a_server_whose_target_is_gone() {
+    if !require(Need::Promtool) {
+        return;
+    }
+    let series = (0..3).flat_map(|number| {
+        let target = format!(r#"job="oncue",instance="10.0.0.{number}:7480""#);
+        let replica = format!(r#"{target},cache="default",shard="0""#);
+        let all = [
+            (format!("up{{{target}}}"), 1),
+            (format!(r#"oncue_store_info{{{target},store="a"}}"#), 1),
+            (format!("oncue_replica_leads{{{replica}}}"), u8::from(number == 0)),
+            (format!("oncue_replica_ready{{{replica}}}"), 1),
+            (format!("oncue_replica_problem{{{replica}}}"), 0),
+        ];
+        let minutes = if number == 2 { "10 stale" } else { "41" };
+        all.map(|(name, value)| json!({ "series": name, "values": format!("{value}x{minutes}") }))
+    });
+    let fires = json!({
+        "expr": r#"count(ALERTS{alertstate="firing"}) > bool 0"#,
+        "eval_time": "25m",
+        "exp_samples": [{ "labels": "{}", "value": 1 }],
+    });
+    let series = Vec::from_iter(series);
+    let test = json!({ "interval": "1m", "input_series": series, "promql_expr_test": [fires] });
+    let cases = json!({ "rule_files": [format!("{DEPLOY}/alerts.yml")], "tests": [test] });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, cases.to_string()).unwrap();
+    printed(Command::new("promtool").args(["test", "rules"]).arg(file.path()).output().unwrap());
+}

@@ -174,3 +174,25 @@ fn name_some(all: &[impl Display]) -> String {
 
 #[cfg(test)]
 mod search;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "known bug: a-death-before-the-pause-stops-a-service"]
+    fn no_pause_begins_beside_a_host_that_died_while_the_command_waited() {
+        let (wanted, mut status) = (Setting::new(2, 1).unwrap(), Status::default());
+        for port in [1, 2] {
+            let (shards, acknowledged) = (Shards::of(2, 0..2), Some(Setting::default()));
+            let host = ListedHost { shards, acknowledged, has_answered: true };
+            status.hosts.insert(([10, 0, 0, 1], port).into(), host);
+        }
+        assert_eq!(status.plan(wanted, Progress::default()), Move::Probe);
+        let probed = Progress { has_written: true, ..Progress::default() };
+        assert!(matches!(status.plan(wanted, probed), Move::Wait(_)));
+        // Both have answered, and one dies now. Only another probe could show that.
+        let next = status.plan(wanted, Progress { has_let_hosts_return: true, ..probed });
+        assert_eq!(next, Move::Probe);
+    }
+}

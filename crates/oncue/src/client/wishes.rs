@@ -49,3 +49,42 @@ impl Wishes {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use oncue_proto::{Downlink, Origin, Replicas, Route, Settings};
+
+    use super::*;
+
+    fn call_to(server: u16) -> Call {
+        let (settings, [high, low]) = (Settings::default(), server.to_be_bytes());
+        let origin = Arc::new(Origin::new(&settings, None, Arc::new(Downlink::new(&settings, 0))));
+        let route = Arc::new(Route::new(([10, 0, high, low], 7400).into(), 0, 0));
+        Call {
+            replicas: Arc::new(Replicas::new(origin, [route])),
+            first_replica: 0,
+            stripe: 0,
+            siblings: 0,
+            started_at: Time::ZERO,
+            method: crate::RawMethod::raw_read("test", "flip").id,
+            is_write: false,
+            payload: crate::Buffer::new(),
+            deadline: Time::ZERO,
+            priority: 0,
+            may_hedge: true,
+            may_retry: true,
+            is_traced: false,
+        }
+    }
+
+    #[test]
+    #[ignore = "known bug: batches-that-wait-are-too-large"]
+    fn a_caller_remembers_the_batch_size_of_each_of_a_thousand_servers() {
+        let (wishes, calls) = (Wishes::default(), Vec::from_iter((0..1000).map(call_to)));
+        calls.iter().for_each(|call| wishes.set(Time::ZERO, call, 4));
+        let forgotten = calls.iter().filter(|call| wishes.get(Time::ZERO, call) != 4);
+        assert_eq!(forgotten.count(), 0);
+    }
+}

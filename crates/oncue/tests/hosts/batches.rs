@@ -326,3 +326,27 @@ fn a_host_does_not_start_with_a_handler_that_could_get_no_batch() {
         assert!(error.to_string().contains(advice), "{error}");
     }
 }
+
+#[test]
+#[ignore = "known bug, at times: batches-that-wait-are-too-large"]
+fn callers_remember_that_a_handler_that_waits_takes_one_call_at_a_time() {
+    let handler = async |context, numbers| flip_all(&context, numbers);
+    let pair = Pair::new(Service::new("test").handle_batch_async(FLIP, 1, handler));
+    assert_eq!(ask(&pair.client, &pair.shard, 32), flipped(32));
+    std::thread::sleep(Duration::from_millis(8_100));
+    let before = responses(&pair.caller, "flip[]");
+    assert_eq!(ask(&pair.client, &pair.shard, 32), flipped(32));
+    assert_ne!(responses(&pair.caller, "flip[]") - before, 1, "all 32 went in one batch again");
+}
+
+#[test]
+#[ignore = "known bug, at times: batches-that-wait-are-too-large"]
+fn a_servers_first_batch_answers_the_calls_that_it_had_time_for() {
+    let handler = async |context, numbers| {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        flip_all(&context, numbers)
+    };
+    let pair = Pair::new(Service::new("test").handle_batch_async(FLIP, 4, handler));
+    let outcomes = ask(&pair.client.with_timeout(Duration::from_secs(1)), &pair.shard, 8);
+    assert_eq!(outcomes[..4], flipped(4));
+}

@@ -326,3 +326,26 @@ fn a_handle_is_of_no_use_with_another_page() {
     one.call(shard, DOUBLE, 1);
     let _ = one.take(other.call(shard, ECHO, pattern(1)));
 }
+
+#[tokio::test]
+#[ignore = "known bug, at times: until-does-not-wait-through-a-switch"]
+async fn a_declined_call_waits_for_its_new_shard_until_the_pages_deadline() {
+    let pair = Pair::new(echo());
+    let _serving = oncue::Serving::new(pair.server.address(), "test", 2, [1].into());
+    let [old, new] =
+        [0, 1].map(|it| pair.shard.clone().asking_for(oncue::Part::new("test", 2, it)));
+    let shard = old.rerouted_by(move |waited| match waited.as_millis() {
+        0..400 => oncue::Reroute::Wait,
+        _ => oncue::Reroute::To(new.clone()),
+    });
+    let deadline = oncue::now() + PATIENCE;
+    for (how, client) in [
+        ("its client", pair.caller.client().with_deadline(deadline)),
+        ("only `until`", pair.caller.client()),
+    ] {
+        let mut page = client.page();
+        let call = page.call(&shard, ECHO, pattern(9));
+        page.until(deadline).await;
+        assert_eq!(page.take(call).outcome.into_result(), Ok(pattern(9)), "{how} has the deadline");
+    }
+}

@@ -118,3 +118,31 @@ fn word_of_a_stuck_lane_is_no_larger_than_what_drew_it_and_works_only_once() {
     world.assert_drains();
     assert_eq!(world.counters().hedges, 1);
 }
+
+#[test]
+#[ignore = "known bug: reads-stay-on-a-congested-server"]
+fn a_read_leaves_a_replica_whose_round_trip_is_over_its_timeout() {
+    let is_answered_after = |usual_one_way| {
+        let mut world = World::new(1, Settings::default(), 1);
+        let (replicas, near, far) = (world.replicas(0, 2), world.one_way, micros(80_000));
+        for (first_replica, one_way) in [(1, near), (0, usual_one_way)] {
+            world.one_way = one_way;
+            for _ in 0..50 {
+                let (replicas, deadline) = (replicas.clone(), world.now + micros(1_000_000));
+                let change =
+                    |it| Call { replicas, first_replica, deadline, may_hedge: false, ..it };
+                world.call_with(0, READ, (8, 8), change);
+                world.run_for(4 * one_way + micros(1000));
+            }
+        }
+        // Only what goes to the first replica meets the queue.
+        world.one_way = far;
+        let call = world.call_with(0, READ, (8, 8), |it| Call { replicas, ..it });
+        world.run_for(micros(1));
+        world.one_way = near;
+        world.run_for(micros(1_000_000));
+        world.is_answered(call)
+    };
+    assert!(is_answered_after(micros(10)), "a sudden queue is hedged");
+    assert!(is_answered_after(micros(80_000)), "a standing queue is not");
+}

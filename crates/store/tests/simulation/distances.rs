@@ -81,3 +81,19 @@ fn far_replicas_recover_from_a_power_cut_and_move() {
         come_near_and_check(world);
     }
 }
+
+#[test]
+#[ignore = "known bug: a-slow-server-keeps-the-lead"]
+fn a_leader_whose_inbound_link_has_a_standing_queue_hands_over() {
+    let mut world = World::new(0, 3);
+    world.settle();
+    assert!(world.status(0).unwrap().leads);
+    world.clients.writing = true;
+    // The queue grows slowly, so that nobody hears a silence.
+    for queue_ms in 1..=400 {
+        (1..4).for_each(|from| world.network.queues[from][0] = Duration::from_millis(queue_ms));
+        world.run_ms(10);
+    }
+    world.run_ms(30_000);
+    assert!(!world.status(0).unwrap().leads, "it still leads, and each write takes over 400 ms");
+}

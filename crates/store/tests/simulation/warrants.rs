@@ -144,3 +144,21 @@ fn a_pause_from_before_there_was_an_outsider_needs_no_word() {
     world.run_ms(2_000);
     assert!(PAIR.iter().all(|&rank| world.status(rank).unwrap().ready));
 }
+
+#[test]
+#[ignore = "known bug: the-lead-goes-to-a-replica-without-a-lease"]
+fn the_lead_stays_with_the_only_replica_that_gets_warrants() {
+    let mut world = world_with(0, WarrantNeed::Always);
+    world.crash(2);
+    let (mut handovers, mut has_led) = (0, false);
+    for _ in 0..1_200 {
+        if world.status(1).unwrap().wants_warrant {
+            let asked_at = world.now + world.servers[1].clock_offset;
+            world.replica(1).take_warrant(asked_at);
+        }
+        world.run_ms(10);
+        let leads = world.status(1).unwrap().leads;
+        handovers += u32::from(std::mem::replace(&mut has_led, leads) && !leads);
+    }
+    assert!(handovers <= 1, "it gave up the lead {handovers} times in 12 s");
+}

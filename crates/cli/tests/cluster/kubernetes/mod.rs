@@ -184,3 +184,16 @@ fn gateways_follow_their_secret_and_a_service_follows_its_pods() {
     grpc.wait_until("echoes", |it| echoes(site.own(), it, &new));
     grpc.delete();
 }
+
+#[test]
+#[ignore = "known bug, at times: commands-in-a-pod-need-etcd"]
+fn a_command_in_a_pod_reaches_the_servers_while_etcd_is_down() {
+    let Some((site, _)) = new_site() else { return };
+    let (job, mut servers) = (start(&site, JOB), start_servers(&site, &server_names()));
+    expect_end(job, true, "founded 30 of 30 shards");
+    wait_until_ready(&mut servers);
+    let status = format!("oncue shard status --map=/etc/oncue/map/map.toml {SECRET_FLAG}");
+    servers[0].exec(&status);
+    site.stop_etcd();
+    servers[0].exec(&format!("{status} # without etcd"));
+}

@@ -120,8 +120,12 @@ impl Site {
         self.set_record(&server_host(&pod.name), pod.node.ip());
     }
 
-    pub(super) fn start_empty_etcd(&self) {
+    pub(super) fn stop_etcd(&self) {
         drop(self.etcd.take());
+    }
+
+    pub(super) fn start_empty_etcd(&self) {
+        self.stop_etcd();
         let _ = fs::remove_dir_all(self.path("etcd"));
         let files = self.objects.borrow()["oncue-etcd"].clone();
         files.iter().for_each(|(name, text)| fs::write(self.path(name), text).unwrap());

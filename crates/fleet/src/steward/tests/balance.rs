@@ -94,3 +94,15 @@ fn voters_mostly_stay_in_different_cells_as_a_fleet_grows() {
     let together = cache.shards.iter().filter(|voters| !are_apart(voters)).count();
     assert!(together * 20 < cache.shards.len(), "{together}");
 }
+
+#[test]
+#[ignore = "known bug: three-servers-keep-uneven-leaders"]
+fn leaders_are_even_after_shrinking_from_four_servers_to_three() {
+    let mut fleet = Fleet::new(4, 4);
+    fleet.map.caches = ShardMap::spread(fleet.map.servers.clone(), &["a"], 40).caches;
+    edits::drain(&mut fleet.map, "s0").unwrap();
+    fleet.settle();
+    edits::add(&mut fleet.map, &server(1, 4)).unwrap();
+    fleet.settle();
+    assert_within(0.25, fleet.range(0..1, 0..1));
+}

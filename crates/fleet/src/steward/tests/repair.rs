@@ -175,3 +175,21 @@ fn a_repair_gets_past_newcomers_that_answer_and_cannot_be_filled() {
     fleet.run(REPAIR_SECONDS + 3 * MOVE_PATIENCE.as_secs() as u32);
     assert_eq!((fleet.held_by("s5"), fleet.moves().count()), (0, 0));
 }
+
+#[test]
+#[ignore = "known bug: a-slow-disk-is-never-repaired"]
+fn an_unready_server_that_falls_ever_further_behind_is_given_up() {
+    let mut fleet = Fleet::new(12, 4);
+    fleet.unready.insert("s5".into(), 0);
+    for second in 1..=u64::from(10 * REPAIR_SECONDS) {
+        let mut survey = fleet.survey();
+        for replica in survey.servers.values_mut().flatten() {
+            let applied = if replica.server == "s5" { second } else { 100 * second };
+            (replica.applied, replica.lag) = (applied, 100 * second - applied);
+        }
+        fleet.now += Duration::from_secs(1);
+        fleet.ages.update(&fleet.map, &survey, fleet.now);
+        plan::step(&mut fleet.map, &survey, &fleet.ages);
+    }
+    assert_eq!(fleet.held_by("s5"), 0);
+}

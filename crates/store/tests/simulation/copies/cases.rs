@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use oncue_store::copy::{Ask, CALL_TIMEOUT, answer_fill, answer_pull};
 use oncue_store::{Headroom, Latest, Time, Write, WriteRequest};
 
-use super::Copies;
+use super::{Copies, Leg};
 use crate::network::Packet;
 use crate::world::World;
 
@@ -160,4 +161,66 @@ fn a_copy_stops_as_soon_as_it_hears_that_its_voters_have_been_stopped() {
     (0..3).for_each(|rank| world.replica(rank).hear_of(Latest { epoch, ..Latest::default() }));
     world.run_ms(90);
     assert_eq!(world.copies.readable_views(world.now).count(), 0);
+}
+
+/// What the voters are about to answer to calls of one kind: the server, and the bytes.
+fn answers_to(world: &World, kind: Ask) -> Vec<(usize, usize)> {
+    let calls = world.copies.servers.iter().flat_map(|server| server.calls.values());
+    let answers = calls.filter_map(|call| {
+        let (Leg::Request(ask, request), server) = (&call.leg, &world.servers[call.server]) else {
+            return None;
+        };
+        let feed_of = |_| server.process.as_ref()?.replica.feed().cloned();
+        let clock = world.now + server.clock_offset;
+        let answer = match ask {
+            _ if *ask != kind => return None,
+            Ask::Pull => answer_pull(request, feed_of, clock).unwrap().0,
+            Ask::Fill => answer_fill(request, feed_of, clock).unwrap(),
+        };
+        Some((call.server, answer.len()))
+    });
+    answers.collect()
+}
+
+#[test]
+#[ignore = "known bug: copies-fill-their-leaders-link"]
+fn a_leader_sends_its_copies_less_than_it_sends_its_followers() {
+    let (writes, value_bytes) = (250, 10_000);
+    let mut world = World::new(1, 3);
+    world.copies = Copies::new(13, 1, true);
+    world.settle();
+    world.await_copies();
+    let mut fed_bytes = [0; 3];
+    for ms in 0..4 * writes {
+        if ms % 4 == 0 {
+            set(&mut world, std::iter::once(0), value_bytes);
+        }
+        world.run_ms(1);
+        for (server, bytes) in answers_to(&world, Ask::Pull) {
+            fed_bytes[server] += bytes;
+        }
+    }
+    let leader = (0..3).find(|&rank| world.status(rank).unwrap().leads).unwrap();
+    let times = fed_bytes[leader] / (writes * value_bytes);
+    assert!(times < 2, "the leader sends each write at least {times} times more");
+}
+
+#[test]
+#[ignore = "known bug: fills-of-large-values-never-end"]
+fn the_parts_of_eight_fills_of_large_values_cross_a_slow_link_in_time() {
+    let mut world = World::new(1, 3);
+    world.settle();
+    for key in 0..4 {
+        set(&mut world, std::iter::once(key), 1_000_000);
+        world.run_ms(100);
+    }
+    world.copies = Copies::new(1, 1, true);
+    let mut largest_bytes = 0;
+    while world.copies.readable_views(world.now).count() == 0 {
+        world.run_ms(1);
+        let parts = answers_to(&world, Ask::Fill).into_iter().map(|(_, bytes)| bytes);
+        largest_bytes = parts.fold(largest_bytes, usize::max);
+    }
+    let at_300_mbit = Duration::from_micros(8 * largest_bytes as u64 * 8 / 300);
+    assert!(at_300_mbit < CALL_TIMEOUT, "a part has {largest_bytes} bytes");
 }
