@@ -2,7 +2,7 @@
 
 **This is open.**
 
-**How it shows.** With flushes of 1.2 or 1.5 s, a server failed `/ready` and stayed `active`. A server whose disk hangs is repaired.
+**How it shows.** With flushes of 1.2 or 1.5 s, a server failed `/ready` and stayed `active`. The manual says that it is repaired in time, as a server whose disk hangs is.
 
 **Who found it.** A model that wrote none of the code, on real processes.
 
