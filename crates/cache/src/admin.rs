@@ -11,8 +11,8 @@ use oncue_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::server::records::Tenure;
 use crate::server::roll_call;
+use crate::server::tenure::Tenure;
 use crate::wire::{
     BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, READ_COPIES,
     RESERVE, RESTORE_EXCESS, SET_ASIDE, SLOW_DISK, STATUS, WARRANT, WARRANTORS, call_error,
@@ -161,6 +161,29 @@ pub struct Capacity {
     pub newest_format: u32,
 }
 
+/// How a server does as a recorder, or would. It tells of troubles that have lasted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recording {
+    /// Its disk takes no records, so it gives no warrant.
+    pub cannot_save: bool,
+    /// The [ids](ServerEntry::id) of the servers that do not answer its calls.
+    pub unheard: Vec<u32>,
+    /// The ids of the shards on which it has caught up, in order, unless it has on all.
+    pub sure_only_of: Option<Vec<u64>>,
+    /// Its disk has yet to get a record of each shard, so a power cut would leave it none.
+    pub lacks_records: bool,
+    /// The ids of the servers whose recent answers it has saved, unless that is all. This alone is
+    /// of the moment, since a new recorder has had no time for a trouble to last.
+    pub records_only: Option<Vec<u32>>,
+}
+
+impl Recording {
+    /// Whether it has caught up on the shard with this [id](ShardMap::shard_id).
+    pub fn is_sure_of(&self, shard_id: u64) -> bool {
+        self.sure_only_of.as_ref().is_none_or(|ids| ids.binary_search(&shard_id).is_ok())
+    }
+}
+
 /// The map that a server has last read, whether or not it could use it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapSeen {
@@ -208,26 +231,28 @@ impl Nameplate {
 
 /// The status of every replica on whichever server has this address. To act on it, use [`report`].
 pub async fn status(client: &Client, server: SocketAddr) -> Outcome<Vec<ReplicaStatus>> {
-    ask_status(client, server).await.and_then(|(_, replicas, _)| Ok(replicas))
+    ask_status(client, server).await.and_then(|(_, replicas, ..)| Ok(replicas))
 }
 
 /// The status of every replica on one of a map's servers, what the server itself can take, the
-/// names of the caches that it started with, and the map that it has read. It is an error if anyone
-/// else answers at that address.
+/// names of the caches that it started with, the map that it has read, and how it does as a
+/// recorder. It is an error if anyone else answers at that address.
 pub async fn report(
     client: &Client,
     map: &ShardMap,
     server: &ServerEntry,
-) -> Outcome<(Vec<ReplicaStatus>, Capacity, Vec<String>, Option<MapSeen>)> {
-    ask_status(client, server.address).await.and_then(|(nameplate, replicas, capacity)| {
-        let stranger = |who| {
-            let advice = "stop that one, or correct the map";
-            call_error(ErrorKind::Service, format!("its address is taken by {who}; {advice}"))
-        };
-        nameplate.check(&replicas, map, &server.name).map_err(stranger)?;
-        let caches = nameplate.epochs.into_iter().map(|(cache, _)| cache).collect();
-        Ok((replicas, capacity, caches, nameplate.map_seen))
-    })
+) -> Outcome<(Vec<ReplicaStatus>, Capacity, Vec<String>, Option<MapSeen>, Option<Recording>)> {
+    ask_status(client, server.address).await.and_then(
+        |(nameplate, replicas, capacity, recording)| {
+            let stranger = |who| {
+                let advice = "stop that one, or correct the map";
+                call_error(ErrorKind::Service, format!("its address is taken by {who}; {advice}"))
+            };
+            nameplate.check(&replicas, map, &server.name).map_err(stranger)?;
+            let caches = nameplate.epochs.into_iter().map(|(cache, _)| cache).collect();
+            Ok((replicas, capacity, caches, nameplate.map_seen, recording))
+        },
+    )
 }
 
 /// The status of every read copy on a server. Ask only in a cluster of format 13 or later.
@@ -313,10 +338,9 @@ pub async fn set_aside(
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-async fn ask_status(
-    client: &Client,
-    server: SocketAddr,
-) -> Outcome<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
+type Status = (Nameplate, Vec<ReplicaStatus>, Capacity, Option<Recording>);
+
+async fn ask_status(client: &Client, server: SocketAddr) -> Outcome<Status> {
     let outcome = call(client, server, STATUS, &[]).await;
     outcome.and_then(|response| decode_status(&decompress(&response)?).ok_or_else(undecodable))
 }
@@ -330,23 +354,27 @@ struct StatusAnswer {
     /// Each is encoded by itself, so one of a later release spoils no other.
     #[serde(default)]
     states: Vec<Vec<u8>>,
+    #[serde(default)]
+    recording: Option<Recording>,
 }
 
 pub(crate) fn encode_status(
     nameplate: Nameplate,
     replicas: Vec<ReplicaStatus>,
     capacity: Capacity,
+    recording: Recording,
 ) -> Vec<u8> {
     let states = replicas.iter().map(|it| encode(&it.state)).collect();
-    encode(&StatusAnswer { nameplate, replicas, capacity, states })
+    encode(&StatusAnswer { nameplate, replicas, capacity, states, recording: Some(recording) })
 }
 
-fn decode_status(bytes: &[u8]) -> Option<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
-    let StatusAnswer { nameplate, mut replicas, capacity, states } = decode_record(bytes).ok()?;
+fn decode_status(bytes: &[u8]) -> Option<Status> {
+    let StatusAnswer { nameplate, mut replicas, capacity, states, recording } =
+        decode_record(bytes).ok()?;
     for (replica, state) in replicas.iter_mut().zip(states) {
         replica.state = decode(&state).unwrap_or_default();
     }
-    Some((nameplate, replicas, capacity))
+    Some((nameplate, replicas, capacity, recording))
 }
 
 /// Tells a server of `cluster` how far some shards have moved on, each by
@@ -367,10 +395,12 @@ pub async fn compare(
 
 /// How far a server knows a shard to have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ShardRecord {
-    pub(crate) latest: Latest,
+#[doc(hidden)]
+pub struct ShardRecord {
+    /// Its roster and epoch.
+    pub latest: Latest,
     /// The last entry that it has recorded, if it is outside the shard.
-    pub(crate) committed: Option<Checkpoint>,
+    pub committed: Option<Checkpoint>,
 }
 
 impl From<Latest> for ShardRecord {
@@ -403,9 +433,12 @@ pub(crate) struct Exchanged {
     /// The ids of the caller's shards of which it may have missed or forgotten a new epoch. It is
     /// never `None`, but `0d5881fc` sends and expects the tag of an `Option`.
     pub(crate) unsure_of: Option<Vec<u64>>,
-    /// For a roll call, what a recorder of a large cluster has recorded of the caller's shards.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// For a roll call, a recorder's handovers of the caller's shards.
+    #[serde(default)]
     pub(crate) tenure: Option<Tenure>,
+    /// With a report, the panel that the maps in use and on disk both had before it was made.
+    #[serde(default)]
+    pub(crate) panel: Option<u64>,
 }
 
 /// [`compare`], with the entries that stewards record too.
@@ -491,13 +524,13 @@ pub struct Receipt {
 
 /// Has a server of `cluster` report that it may be about to stop. That ends after
 /// [`RESERVATION_TIME`], or when it restarts. It declines for a while, with `None`, if it has been
-/// reserved for long and has not stopped.
+/// reserved for long and has not stopped. It denies a caller whose release is too old for its map.
 pub async fn reserve(
     client: &Client,
     cluster: &str,
     server: &ServerEntry,
 ) -> Outcome<Option<Receipt>> {
-    let request = encode(&((cluster, &server.name), None::<Receipt>));
+    let request = encode(&((cluster, &server.name), None::<Receipt>, crate::newest_format()));
     let outcome = call(client, server.address, RESERVE, &request).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
@@ -562,7 +595,7 @@ mod tests {
         let state = ReplicaState::Hindered(Problem::Unwarranted(vec![2]));
         let replicas = vec![ReplicaStatus { state, ..replica.clone() }];
         let (nameplate, capacity) = decode(&[0; 16]).unwrap();
-        let new = encode_status(nameplate, replicas.clone(), capacity);
+        let new = encode_status(nameplate, replicas.clone(), capacity, Recording::default());
         assert_eq!(decode_status(&new).unwrap().1, replicas);
 
         let old: (Nameplate, Vec<ReplicaStatus>, Capacity) = decode(&new).unwrap();

@@ -69,7 +69,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
         let shards = map.caches.iter().flat_map(|it| (0..it.shards.len()).map(move |at| (it, at)));
         let stages: Vec<_> = shards.map(|shard| (shard, stage(&map, &replicas, shard))).collect();
         if stages.iter().any(|(_, stage)| !matches!(stage, Stage::Founded)) {
-            awaited = epochs::silent_witnesses(&map, &survey).cloned().chain(awaited).collect();
+            awaited = epochs::silent_active(&map, &survey).cloned().chain(awaited).collect();
             awaited.extend(stragglers(&map, &replicas, &stages));
             awaited = Vec::from_iter(BTreeSet::from_iter(awaited));
         }
@@ -80,6 +80,12 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             let (mut lossy, new): (Vec<_>, Vec<_>) = choices.partition(|choice| choice.is_lossy);
             // Servers answer at different moments, so one that was just begun can look like that.
             lossy.retain(|choice| !told.contains(&choice.replica.shard_id));
+            // A program may call this at every start, with whatever map it has then.
+            let is_any_new = stages.iter().any(|it| !matches!(it.1, Stage::Founded));
+            let changes_map = if lossy.is_empty() { is_any_new } else { terms.force };
+            if changes_map {
+                source.check_not_set_back(survey.latest_version())?;
+            }
             let count = told.len();
             told.extend(lossy.iter().chain(&new).map(|choice| choice.replica.shard_id));
             if count == 0 && new.len() == stages.len() {
@@ -88,6 +94,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             if lossy.is_empty() {
                 failure = epochs::tell_shards(&map, client, &new).err().or(failure);
             } else {
+                terms.force.then(|| check_witnesses(&map, &survey)).transpose()?;
                 let chosen = Vec::from_iter(lossy.iter().map(|choice| &choice.replica));
                 crate::set_aside::check(client, (&map, &survey), &chosen)?;
                 done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
@@ -119,17 +126,19 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
                 invalid(format!("these shards have not formed: {}; {advice}", some_of(&forming)))
             }));
         } else if is_late {
-            let next =
-                if told.is_empty() { ". Nothing was changed" } else { ", and run this again" };
-            return Err(invalid(format!(
-                "no answer from {}, or only for another map; start them with this map and this \
-                 secret{next}",
-                some_of(&awaited)
-            )));
+            return Err(no_answer(&awaited, !told.is_empty()));
         }
         (terms.on_wait)(&some_of(&[awaited, forming].concat()));
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+fn no_answer(awaited: &[String], has_begun: bool) -> Error {
+    let next = if has_begun { ", and run this again" } else { ". Nothing was changed" };
+    invalid(format!(
+        "no answer from {}, or only for another map; start them with this map and this secret{next}",
+        some_of(awaited)
+    ))
 }
 
 /// An empty folder counts as one that has lost its records. Were the servers not told otherwise, a
@@ -240,6 +249,19 @@ fn resume(map: &ShardMap, replicas: &AllReplicas, mut choice: Choice) -> Choice 
         choice.is_lossy = false;
     }
     choice
+}
+
+/// Only the servers that repair has given up can still be silent here.
+fn check_witnesses(map: &ShardMap, survey: &Survey) -> Result<(), Error> {
+    let silent = Vec::from_iter(epochs::silent_witnesses(map, survey).cloned());
+    if silent.is_empty() {
+        return Ok(());
+    }
+    Err(invalid(format!(
+        "no answer from {}, on whose word replicas that are cut off could still serve; start each, \
+         or if it is off for good, run `oncue cluster drain NAME --no-wait`. Nothing was changed",
+        some_of(&silent)
+    )))
 }
 
 /// Returns their names.

@@ -83,7 +83,6 @@ fn servers_are_added_drained_and_replaced_with_the_map_in_a_file() {
 }
 
 #[test]
-#[ignore = "known bug: a-new-recorder-stops-a-shard-after-a-power-cut"]
 fn among_three_servers_a_dead_one_is_replaced_although_another_has_rebooted() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
@@ -406,7 +405,7 @@ fn a_change_that_is_undone_meanwhile_fails_and_one_that_is_done_may_be_repeated(
     let (own, new) = (format!("s0={}", cluster.nodes.servers[0].udp), entry(&cluster, 3));
     for (command, state, undoing) in [
         (format!("add {new}"), "filling", "remove s3".to_string()),
-        (format!("replace s0 {new}"), "replaced_by", format!("add {own} --no-wait")),
+        (format!("replace s0 {new}"), "[heirs]", format!("add {own} --no-wait")),
         ("drain s0".into(), "draining", format!("add {own} --no-wait")),
     ] {
         let words = ["cluster", "--map", &cluster.map];

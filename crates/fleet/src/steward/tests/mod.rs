@@ -5,9 +5,11 @@ mod balance;
 mod changes;
 mod disks;
 mod home;
+mod orders;
 mod quorum;
 mod repair;
 mod scale;
+mod search;
 mod stopping;
 
 use std::collections::{BTreeMap, BTreeSet};
