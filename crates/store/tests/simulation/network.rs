@@ -8,6 +8,7 @@ use oncue_store::{Answer, Delays, Envelope, Seen, Time, Urgency, WriteRequest};
 use rand::prelude::*;
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "a run holds few at once")]
 pub(crate) enum Packet {
     /// From a rank, to a server.
     Envelope {
