@@ -173,13 +173,15 @@ impl Callers {
                 || may_fail && plan.bases_from.is_some()
         });
         // A flush is everybody's rival, and a new epoch or format leaves no base from before it.
+        // A clock that jumps by hours makes a shard forget.
         late_writes::rivals::check_failed(&self.rivals, |gateway, sent| {
             let from = plan.bases_from.unwrap_or_default() + 2 * UPGRADE_SPREAD;
             let is_heard = |it: &Sent| {
                 let is_saved = matches!(it.end, Some((Ending::Saved(_), at, _)) if at < sent.at);
                 is_saved && it.taken_at > from && it.eras[0] == sent.eras[1]
             };
-            plan.cache == Cache::Flushed || sent.has_base && !gateway.sent.iter().any(is_heard)
+            let may_lack_base = plan.has(Strike::JumpClock) || !gateway.sent.iter().any(is_heard);
+            plan.cache == Cache::Flushed || sent.has_base && may_lack_base
         });
         let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
