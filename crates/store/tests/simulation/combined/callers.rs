@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use oncue_store::{Change, Ending, RETRY_TIME, Retry, Seen, Time};
+use oncue_store::{Change, Ending, PROMPT_TIME, RETRY_TIME, Retry, Seen, Time};
 use rand::prelude::*;
 
 use super::hot::HotSession;
@@ -176,11 +176,19 @@ impl Callers {
         // A clock that jumps by hours makes a shard forget.
         late_writes::rivals::check_failed(&self.rivals, |gateway, sent| {
             let from = plan.bases_from.unwrap_or_default() + 2 * UPGRADE_SPREAD;
-            let is_heard = |it: &Sent| {
-                let is_saved = matches!(it.end, Some((Ending::Saved(_), at, _)) if at < sent.at);
-                is_saved && it.taken_at > from && it.eras[0] == sent.eras[1]
+            let saved_after = |from: Time| {
+                let later = gateway
+                    .sent
+                    .iter()
+                    .filter(|it| it.taken_at > from && it.eras[0] == sent.eras[1]);
+                let ends =
+                    later.filter_map(|it| it.end.filter(|end| matches!(end.0, Ending::Saved(_))));
+                ends.map(|(_, at, _)| at).min()
             };
-            let may_lack_base = plan.has(Strike::JumpClock) || !gateway.sent.iter().any(is_heard);
+            // A leader begins the memory at a beat, which may come after its first writes.
+            let heard_at = saved_after(from).and_then(|at| saved_after(at + 2 * PROMPT_TIME));
+            let may_lack_base =
+                plan.has(Strike::JumpClock) || heard_at.is_none_or(|at| at >= sent.at);
             plan.cache == Cache::Flushed || sent.has_base && may_lack_base
         });
         let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
