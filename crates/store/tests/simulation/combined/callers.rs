@@ -77,6 +77,28 @@ impl Callers {
         }
     }
 
+    fn check_failed(&self, plan: &Plan) {
+        // A flush is everybody's rival, and a new epoch or format leaves no base from before it.
+        // A clock that jumps by hours makes a shard forget.
+        late_writes::rivals::check_failed(&self.rivals, |gateway, sent| {
+            let from = plan.bases_from.unwrap_or_default() + 2 * UPGRADE_SPREAD;
+            let saved_after = |from: Time| {
+                let later = gateway
+                    .sent
+                    .iter()
+                    .filter(|it| it.taken_at > from && it.eras[0] == sent.eras[1]);
+                let ends =
+                    later.filter_map(|it| it.end.filter(|end| matches!(end.0, Ending::Saved(_))));
+                ends.map(|(_, at, _)| at).min()
+            };
+            // A leader begins the memory at a beat, which may come after its first writes.
+            let heard_at = saved_after(from).and_then(|at| saved_after(at + 2 * PROMPT_TIME));
+            let may_lack_base =
+                plan.has(Strike::JumpClock) || heard_at.is_none_or(|at| at >= sent.at);
+            plan.cache == Cache::Flushed || sent.has_base && may_lack_base
+        });
+    }
+
     fn check_rivals(&self, world: &World, plan: &Plan) {
         late_writes::check_values(world, &self.rivals);
         if let Some(from) = plan.bases_from {
@@ -172,25 +194,7 @@ impl Callers {
                 || may_doubt(change, ending)
                 || may_fail && plan.bases_from.is_some()
         });
-        // A flush is everybody's rival, and a new epoch or format leaves no base from before it.
-        // A clock that jumps by hours makes a shard forget.
-        late_writes::rivals::check_failed(&self.rivals, |gateway, sent| {
-            let from = plan.bases_from.unwrap_or_default() + 2 * UPGRADE_SPREAD;
-            let saved_after = |from: Time| {
-                let later = gateway
-                    .sent
-                    .iter()
-                    .filter(|it| it.taken_at > from && it.eras[0] == sent.eras[1]);
-                let ends =
-                    later.filter_map(|it| it.end.filter(|end| matches!(end.0, Ending::Saved(_))));
-                ends.map(|(_, at, _)| at).min()
-            };
-            // A leader begins the memory at a beat, which may come after its first writes.
-            let heard_at = saved_after(from).and_then(|at| saved_after(at + 2 * PROMPT_TIME));
-            let may_lack_base =
-                plan.has(Strike::JumpClock) || heard_at.is_none_or(|at| at >= sent.at);
-            plan.cache == Cache::Flushed || sent.has_base && may_lack_base
-        });
+        self.check_failed(plan);
         let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
     }
