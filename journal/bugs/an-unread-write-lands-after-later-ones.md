@@ -1,6 +1,6 @@
 # An unread write lands after later ones
 
-**Mended from format 14 on, where [such a write counts from the start of its stall, and fails in doubt](../rivals.md).** The tests are `so_does_one_that_lies_in_its_clients_kernel` and `an_unread_write_behind_a_read_alters_no_later_value`. **It is open for a write that lies beyond the 4 MiB that a client's kernel usually holds, or in a socket that is read steadily.** `a_write_that_lies_beyond_what_a_kernel_usually_holds_counts_from_when_it_was_sent` is expected to fail. The intake has gone, and the rest of this page is of format 13.
+**Mended from format 14 on, where [such a write counts from the start of its stall, and fails in doubt](../rivals.md).** The tests are `so_does_one_that_lies_in_its_clients_kernel` and `an_unread_write_behind_a_read_alters_no_later_value`. **It is open for a write that lies beyond the 4 MiB that a client's kernel usually holds, or in a socket that is read steadily.** `a_write_that_lies_beyond_what_a_kernel_usually_holds_counts_from_when_it_was_sent` is expected to fail. So is a write that its client's kernel sends only after over twice the stall. With the gateway's packets to the client lost for 5 s as a cut healed, 132 of 150 confirmed values were undone, where the intake had kept all. The fix to try is to end a stall only once its client has sent input after a reply that it awaited. The intake has gone, and the rest of this page is of format 13.
 
 **How it showed.** In an outage, others had filled the backlog. A client sent two `noreply` writes to the dead shard and `set k old noreply` to a live one, in under 128 bytes, and closed. A second later `set k new` was `STORED` through the same gateway. After the outage `k` was `old`.
 

@@ -13,7 +13,7 @@ pub(super) struct WriteDate {
     /// begin, with the log time then, if that is known.
     latest: Option<(Time, Option<u64>)>,
     /// The moment from which it counts, if it has a base. That is earlier after a stall, which must
-    /// not move its date, or it would overtake too little.
+    /// not move `earliest`, or it would overtake too little.
     since: Time,
     /// Its writer took it late, and so may have taken later writes first.
     is_held: bool,
@@ -35,14 +35,13 @@ impl WriteDate {
         let earliest = timing.map_or(now, |it| it.from.saturating_sub(it.doubt).min(now));
         let unread = timing.filter(|it| is_proxied || !it.unread.is_zero());
         let since = unread.map_or(now, |it| it.from.saturating_sub(it.unread).min(now));
-        let latest = if is_proxied { since.max(earliest) } else { since };
         let reckon = |stamp: Stamp| match is_proxied {
-            true => Some(stamp.reckon_ms(now)?.saturating_sub(whole_ms(now - latest).into())),
-            false => stamp.reckon_ms(latest),
+            true => Some(stamp.reckon_ms(now)?.saturating_sub(whole_ms(now - since).into())),
+            false => stamp.reckon_ms(since),
         };
         Self {
             earliest,
-            latest: may_give_way.then(|| (latest, stamp.and_then(reckon))),
+            latest: may_give_way.then(|| (since, stamp.and_then(reckon))),
             since,
             is_held: if is_proxied { now - since > PROMPT_TIME } else { unread.is_some() },
             connection,

@@ -9,7 +9,7 @@ use super::hot::HotSession;
 use super::plan::{Cache, Plan, UPGRADE_SPREAD};
 use super::strikes::Strike;
 use crate::expiry::Watch;
-use crate::gateway::{Gateway, Sent};
+use crate::gateway::Gateway;
 use crate::volatile::Trial;
 use crate::world::World;
 use crate::{late_flushes, late_writes, versions};
