@@ -45,6 +45,8 @@ struct Stall {
     end_bytes: u64,
     /// The client's kernel may hold some of that.
     was_full: bool,
+    /// The gateway chose not to read.
+    was_backed_up: bool,
 }
 
 impl Stalls {
@@ -83,7 +85,8 @@ impl Stalls {
             let [unread, held] = unread();
             let was_full = bytes + unread >= WINDOW_BYTES_MIN;
             let more_bytes = (unread + held) as u64 + if was_full { CLIENT_BYTES_MAX } else { 0 };
-            self.add(Stall { began_at, end_bytes: self.read_bytes + more_bytes, was_full });
+            let (end_bytes, was_backed_up) = (self.read_bytes + more_bytes, self.was_backed_up);
+            self.add(Stall { began_at, end_bytes, was_full, was_backed_up });
             (self.was_backed_up, self.drained_bytes, self.ended_at) = (false, None, now);
         }
         // Short waits for room add up, however often a little is read in between.
@@ -96,6 +99,7 @@ impl Stalls {
             Some(last) if is_full || stall.end_bytes <= last.end_bytes => {
                 last.end_bytes = last.end_bytes.max(stall.end_bytes);
                 last.was_full |= stall.was_full;
+                last.was_backed_up |= stall.was_backed_up;
             }
             _ => self.stalls.push_back(stall),
         }
@@ -109,7 +113,12 @@ impl Stalls {
         match run_bytes {
             Some(0) => {}
             // Its client has sent less than it could.
+            Some(..REOPENED_BYTES_MIN) if is_whole && self.resumes_by == Time::NEVER => {
+                self.resumes_by = now + RESUME_TIME;
+            }
             Some(..REOPENED_BYTES_MIN) if is_whole => {}
+            // A kernel that hears of no open window may be silent for any time.
+            _ if self.stalls.iter().any(|it| it.was_backed_up) => self.resumes_by = Time::NEVER,
             // If the news of an open window is lost, a kernel asks again only after as long as that
             // has been shut, or twice as long.
             _ => self.resumes_by = now + RESUME_TIME.max(2 * (self.ended_at - began_at)),
@@ -121,7 +130,7 @@ impl Stalls {
     fn end_by(&mut self, time: Time) {
         self.stalls.retain(|stall| stall.was_full && time < self.resumes_by);
         if self.stalls.is_empty() {
-            self.stalls = VecDeque::new();
+            (self.stalls, self.resumes_by) = (VecDeque::new(), Time::ZERO);
         }
     }
 }
@@ -179,6 +188,25 @@ mod tests {
                 assert_eq!(stalls.since().is_some(), goes_on || ms < 8_000, "{bytes} {ms}");
                 stalls.note_drained(at(ms), is_whole);
             }
+        }
+    }
+
+    #[test]
+    fn no_silence_ends_the_stall_of_a_backed_up_socket_but_a_client_that_has_caught_up_does() {
+        let mut stalls = Stalls::new(at(1_000));
+        stalls.note_backed_up();
+        stalls.note_read(100_000, at(3_000), || [0, 0]);
+        stalls.note_drained(at(3_000), true);
+        for (ms, bytes, is_covered) in [
+            (60_000, 100_000, true),
+            (170_000, 100, true),
+            (170_400, 100, true),
+            (170_600, 100, false),
+        ] {
+            stalls.look(at(ms));
+            stalls.note_read(bytes, at(ms), || [0, 0]);
+            assert_eq!(stalls.since().is_some(), is_covered, "{ms}");
+            stalls.note_drained(at(ms), true);
         }
     }
 
