@@ -41,6 +41,8 @@ A model of sets on one shard came first. In 200 seeds, with clocks up to 6% off,
 - **A stall ends at an empty socket 500 ms on.** A loader's socket is empty for a moment each time that its window opens, with a megabyte still in the client's kernel. In three trials of four, 54 to 70 of 100 confirmed values were replaced. A full run of input now extends the stall.
 - **Extending it by 500 ms.** A client that sent 20 KB every 300 ms was then still dated to a pause 15 s later. Only a window's worth of input, or half a request, now extends a stall.
 - **A client's kernel resumes within 500 ms.** With the gateway's packets to it lost for 2 s, it asked again later than that, and 126 of 126 confirmed values were undone. The intake had prevented that. A client now has twice as long as its window was shut. Cutting that short at its first small input still lost the values in 2 runs of 10.
+- **Twice as long as the stall is enough.** With 5 s of loss, 132 of 150 were undone, since the kernel's probes go on doubling. Behind a full backlog no silence now ends a stall: the time runs only from the client's next short input. With 2, 5 and 12 s of loss none was undone. The price is that a connection's first writes after such an outage count from its start, and fail if they come over three minutes later.
+- **A socket with under 16 KiB has an open window.** Short segments shut it at 9 to 12 KB, and one cut then undid 50 of 50 in three rounds of five. Behind a full backlog every socket now counts as full.
 - **A date may be as early as a base.** An awaited `set` after a stall was dated to that, and so overtook no old gateway's waiting write, in 4 runs of 4. A stall now moves no date.
 - **Healthy writes are prompt.** With round trips of 16 ms, two loads of the same keys failed 14 to 38% of their writes, since those queued for over 40 ms. Horizons left 1 to 2% in each round, and [that is open](bugs/loads-of-the-same-keys-fail-each-other.md).
 - **No client can count on the order of two loads.** A margin of 200 ms between loads all but ended those failures. But a batch of 300 that a gateway had read then undid 268 values that were fenced 100 ms later, where 0.2.0 undid 11. It was taken out.

@@ -83,7 +83,8 @@ impl Stalls {
         let began_at = self.unread_since.unwrap_or(now);
         if now - began_at >= if self.was_backed_up { PROMPT_TIME } else { STALL_TIME } {
             let [unread, held] = unread();
-            let was_full = bytes + unread >= WINDOW_BYTES_MIN;
+            // Short segments shut a window with few bytes.
+            let was_full = self.was_backed_up || bytes + unread >= WINDOW_BYTES_MIN;
             let more_bytes = (unread + held) as u64 + if was_full { CLIENT_BYTES_MAX } else { 0 };
             let (end_bytes, was_backed_up) = (self.read_bytes + more_bytes, self.was_backed_up);
             self.add(Stall { began_at, end_bytes, was_full, was_backed_up });
@@ -110,18 +111,19 @@ impl Stalls {
         (self.unread_since, self.was_backed_up) = (None, false);
         let run_bytes = self.drained_bytes.replace(self.read_bytes).map(|it| self.read_bytes - it);
         let Some(began_at) = self.since() else { return };
+        // If the news of an open window is lost, a kernel asks again only after as long as that has
+        // been shut, or twice as long.
+        let asks_by = now + RESUME_TIME.max(2 * (self.ended_at - began_at));
         match run_bytes {
             Some(0) => {}
             // Its client has sent less than it could.
             Some(..REOPENED_BYTES_MIN) if is_whole && self.resumes_by == Time::NEVER => {
-                self.resumes_by = now + RESUME_TIME;
+                self.resumes_by = asks_by;
             }
             Some(..REOPENED_BYTES_MIN) if is_whole => {}
-            // A kernel that hears of no open window may be silent for any time.
+            // Its questions may be lost too, so only further input shows that it has caught up.
             _ if self.stalls.iter().any(|it| it.was_backed_up) => self.resumes_by = Time::NEVER,
-            // If the news of an open window is lost, a kernel asks again only after as long as that
-            // has been shut, or twice as long.
-            _ => self.resumes_by = now + RESUME_TIME.max(2 * (self.ended_at - began_at)),
+            _ => self.resumes_by = asks_by,
         }
         self.end_by(now);
     }
@@ -195,13 +197,13 @@ mod tests {
     fn no_silence_ends_the_stall_of_a_backed_up_socket_but_a_client_that_has_caught_up_does() {
         let mut stalls = Stalls::new(at(1_000));
         stalls.note_backed_up();
-        stalls.note_read(100_000, at(3_000), || [0, 0]);
+        stalls.note_read(9_000, at(3_000), || [0, 0]);
         stalls.note_drained(at(3_000), true);
         for (ms, bytes, is_covered) in [
             (60_000, 100_000, true),
             (170_000, 100, true),
-            (170_400, 100, true),
-            (170_600, 100, false),
+            (173_900, 100, true),
+            (174_100, 100, false),
         ] {
             stalls.look(at(ms));
             stalls.note_read(bytes, at(ms), || [0, 0]);
