@@ -215,13 +215,14 @@ mod tests {
     #[test]
     fn input_that_keeps_waiting_for_room_counts_from_before_it_came() {
         let mut stalls = Stalls::new(at(0));
-        // Each byte lies in the socket for a second, and one is read every 10 ms.
+        // Each piece lies in the socket for a second, and may have lain in its client's kernel for
+        // 640 ms before. One is read every 10 ms.
         for ms in (0..10_000).step_by(10) {
             stalls.note_backed_up();
-            stalls.note_read(1, at(ms), || [100, 0]);
-            if ms > 1_100 {
+            stalls.note_read(64 << 10, at(ms), || [100 * (64 << 10), 0]);
+            if ms > 1_740 {
                 let age = at(ms) - stalls.since().unwrap();
-                assert!((1_000..1_100).contains(&age.as_millis()), "{age:?}");
+                assert!((1_640..1_740).contains(&age.as_millis()), "{age:?}");
             }
         }
     }
