@@ -65,13 +65,13 @@ pub use oncue_store::{
     Write, check_key, key_overhead_bytes, shard_of,
 };
 pub use scan::Scan;
-/// For a restore, which must foresee what a server will allow its volatile replicas.
-#[doc(hidden)]
-pub use server::ceiling_bytes;
 pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, opens_with_a_whole_log, snapshots};
+/// For a restore, which must foresee what a server will allow its volatile replicas.
+#[doc(hidden)]
+pub use server::lent_ceiling_bytes;
 /// For simulations, which play servers by the rules that ship.
 #[doc(hidden)]
 pub use server::rules;

@@ -5,7 +5,7 @@ const STEP_RATIO: u64 = 128;
 
 /// The most that any volatile replica may take, given each one's own quota. What one with a smaller
 /// quota cannot use goes to the others.
-pub fn ceiling_bytes(limit_bytes: u64, durable_bytes: u64, mut quotas: Vec<u64>) -> u64 {
+fn ceiling_bytes(limit_bytes: u64, durable_bytes: u64, mut quotas: Vec<u64>) -> u64 {
     let mut left_bytes = left_bytes(limit_bytes, durable_bytes);
     quotas.sort_unstable();
     for (&quota, sharers) in quotas.iter().zip((1..=quotas.len() as u64).rev()) {
@@ -19,11 +19,7 @@ pub fn ceiling_bytes(limit_bytes: u64, durable_bytes: u64, mut quotas: Vec<u64>)
 
 /// The same, given each one's quota and what it holds. What a replica is not about to use is lent to
 /// the others, until it grows. So this is never less.
-pub(super) fn lent_ceiling_bytes(
-    limit_bytes: u64,
-    durable_bytes: u64,
-    replicas: &[(u64, u64)],
-) -> u64 {
+pub fn lent_ceiling_bytes(limit_bytes: u64, durable_bytes: u64, replicas: &[(u64, u64)]) -> u64 {
     let ceiling_for = |quotas| ceiling_bytes(limit_bytes, durable_bytes, quotas);
     let sure_bytes = ceiling_for(replicas.iter().map(|it| it.0).collect());
     if sure_bytes == u64::MAX {

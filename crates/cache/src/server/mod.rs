@@ -104,7 +104,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-pub use allowances::ceiling_bytes;
+pub use allowances::lent_ceiling_bytes;
 pub use config::{MapHook, ReadHook, ServerConfig};
 pub use copies::{CopyStats, ReadCopyStatus};
 pub use disk_stats::DiskStats;

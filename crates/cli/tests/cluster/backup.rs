@@ -499,6 +499,24 @@ fn the_durable_keys_that_a_restore_deletes_make_room_for_its_volatile_ones() {
     printed(run(&cluster, &format!("restore {path} --replace")));
 }
 
+#[test]
+fn a_restore_counts_the_memory_that_an_empty_volatile_cache_lends() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    printed(run(&cluster, "cache add pages --volatile --shards 1"));
+    printed(run(&cluster, "cache add idle --volatile --shards 1"));
+    let server = &cluster.nodes.servers[0];
+    kill(server.pid);
+    let _server = respawn(&[&server.command[..], &["--memory-limit-mib=32".into()]].concat());
+    fill_mib(&cluster, 20);
+    printed(run(&cluster, &format!("backup {path}")));
+    wait_until("it is flushed", || cluster.connect(0).first_line("flush_all\r\n") == "OK\r\n");
+    // That is more than its half of the limit. A restore fails if a key is evicted.
+    let restore = format!("restore {path} --cache default --into pages --replace --rate-mib 10");
+    wait_until("it is restored", || run(&cluster, &restore).status.success());
+}
+
 /// Gives each of a cluster's four shards its own value of one key.
 pub(crate) fn fill_chosen_shards(cluster: &Cluster) {
     let mut client = cluster.connect(0);

@@ -237,7 +237,7 @@ impl Restore<'_> {
             self.targets.iter().any(|it| map.cache(&it.name).is_ok_and(CacheEntry::is_volatile));
         while has_volatile
             && started.elapsed() < ALLOWANCE_WAIT
-            && !needs.are_allowed(&Survey::take(&self.client, map))
+            && !needs.are_allowed(map, &Survey::take(&self.client, map))
         {
             std::thread::sleep(POLL_INTERVAL);
         }

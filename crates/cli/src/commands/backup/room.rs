@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
 use oncue::Client;
-use oncue_cache::{CacheEntry, ReplicaStatus, ServerState, ShardMap, admin, ceiling_bytes};
+use oncue_cache::{CacheEntry, ReplicaStatus, ServerState, ShardMap, admin, lent_ceiling_bytes};
 use oncue_fleet::steward::{Footprint, Survey};
 use pollster::block_on;
 
@@ -68,15 +68,42 @@ impl Needs<'_> {
         self.0.get(&(replica.cache.as_str(), replica.shard)).copied()
     }
 
+    /// Its size after the restore.
+    fn after(&self, replica: &ReplicaStatus) -> u64 {
+        self.of(replica).unwrap_or(replica.memory_bytes)
+    }
+
     /// What its server must allow a volatile replica, for that to evict no restored key.
     fn allowance_bytes(&self, replica: &ReplicaStatus) -> u64 {
         self.of(replica).unwrap_or(0)
     }
 
-    /// Whether the servers allow the volatile replicas that much by now.
-    pub(super) fn are_allowed(&self, survey: &Survey) -> bool {
-        let mut volatile = survey.servers.values().flatten().filter(|it| it.is_volatile);
-        volatile.all(|it| it.quota_bytes.is_none_or(|now| self.allowance_bytes(it) <= now))
+    /// What a server allows each volatile replica beside the restored durable keys, while those
+    /// replicas have these sizes.
+    fn ceiling_bytes(
+        &self,
+        (map, survey): (&ShardMap, &Survey),
+        server: &str,
+        size: impl Fn(&ReplicaStatus) -> u64,
+    ) -> u64 {
+        let held = survey.servers[server].iter();
+        let durable_bytes =
+            held.clone().filter(|it| !it.is_volatile).map(|it| self.after(it)).sum();
+        let volatile = held.filter(|it| it.is_volatile);
+        let replicas = Vec::from_iter(volatile.map(|it| (quota_bytes(map, it), size(it))));
+        lent_ceiling_bytes(survey.capacities[server].memory_limit_bytes, durable_bytes, &replicas)
+    }
+
+    /// Whether the servers allow the volatile replicas that much by now, but for what they lend
+    /// only as a replica grows.
+    pub(super) fn are_allowed(&self, map: &ShardMap, survey: &Survey) -> bool {
+        survey.capacities.keys().all(|server| {
+            let ceiling = self.ceiling_bytes((map, survey), server, |it| it.memory_bytes);
+            let mut volatile = survey.servers[server].iter().filter(|it| it.is_volatile);
+            volatile.all(|it| {
+                it.quota_bytes.is_none_or(|now| self.allowance_bytes(it).min(ceiling) <= now)
+            })
+        })
     }
 
     pub(super) fn check_memory(
@@ -106,11 +133,10 @@ impl Needs<'_> {
             // The check of a durable cache judges the same sum, and knows what excess is granted.
             let is_judged_elsewhere =
                 cache.is_volatile() && durable.clone().any(|it| self.of(it).is_some());
-            let mut bytes: u64 = durable.map(|it| self.of(it).unwrap_or(it.memory_bytes)).sum();
+            let mut bytes: u64 = durable.map(|it| self.after(it)).sum();
             let volatile = held.filter(|it| it.is_volatile);
             // Their present allowances go by the durable keys that are about to be replaced.
-            let quotas = volatile.clone().map(|it| quota_bytes(map, it)).collect();
-            let ceiling = ceiling_bytes(capacity.memory_limit_bytes, bytes, quotas);
+            let ceiling = self.ceiling_bytes((map, survey), server, |it| self.after(it));
             for replica in volatile {
                 bytes += self.of(replica).unwrap_or(0);
                 ensure!(
@@ -141,7 +167,7 @@ impl Needs<'_> {
         for (server, capacity) in &survey.capacities {
             let held = survey.servers[server].iter().filter(|it| !it.is_volatile);
             let written: u64 = held.clone().filter_map(|it| self.of(it)).sum();
-            let sizes = held.map(|it| self.of(it).unwrap_or(it.memory_bytes));
+            let sizes = held.map(|it| self.after(it));
             // A disk that is full now may be full of the keys to be replaced, or of that log.
             let written = if capacity.has_disk_room { written } else { u64::MAX };
             let need = Footprint::from_iter(sizes).disk_bytes(written);
