@@ -14,7 +14,7 @@ Only the last option of each table was built. The others were weighed by reasoni
 | give up the largest | That is the one nearest its end. Two that each need most of the budget would end each other for ever. |
 | **give up the oldest last, and begin none above half** | The oldest has the whole budget, and goes to the end of the line if that was too little. One that gave way keeps its place. |
 
-A catch-up is charged for the log that its follower lacks, and for the values that only its snapshot still has. The second is reckoned from the table's size and the bytes written since, and is at most what is left to send. A catch-up that has just begun counts as up to 16 MiB, or thirty small ones would all begin and all fail. After it is given up it pauses, for up to 8 s, so that those for another server get in. The receiver keeps what it has, so each attempt sends less.
+A catch-up is charged for the log that its follower lacks, and for the values that only its snapshot still has. The second is reckoned from the table's size and the bytes written since, and is at most what is left to send. A catch-up that has just begun counts as up to 16 MiB, or thirty small ones would all begin and all fail. That [lapses after 2 s](bugs/idle-reservations-crowd-the-budget.md). The oldest may [stretch the budget](bugs/a-full-busy-shard-never-catches-up.md) if its shard is large. After it is given up it pauses, for up to 8 s, so that those for another server get in. The receiver keeps what it has, so each attempt sends less.
 
 Log is now counted in three parts. What is not applied, with the short tail, can have writes refused. Log for followers that are away or slow, and log for catch-ups, can only be let go.
 

@@ -10,6 +10,6 @@
 
 **Tests.** `a_slow_follower_costs_no_write_and_no_more_than_the_budget_and_is_back_once_it_is_mended`, `shards_that_each_need_most_of_the_budget_catch_up_in_turn`, `a_learner_is_filled_while_a_slow_follower_keeps_taking_the_budget`, `what_is_held_for_a_replica_that_is_behind_costs_no_write_and_no_key`, `a_fill_is_charged_for_the_values_that_it_keeps_and_gives_way_to_the_voters`, `a_shard_queues_no_more_writes_than_its_server_has_room_for`, `the_links_to_many_slow_servers_queue_no_more_than_that_to_one` and `further_scans_of_a_shard_are_forgotten_once_all_keep_more_than_the_limit`. The combined search gives replicas small budgets.
 
-**Cost.** A shard that nearly fills its servers cannot catch up under writes of much over half the pace of its snapshot. Before, it could, at up to five times the limit. A mended follower may wait 8 s for its next attempt. Beside a full volatile cache, durable shards keep less log for a follower that is away.
+**Cost.** A shard that nearly fills its servers cannot catch up under writes that [outrun its snapshot](a-full-busy-shard-never-catches-up.md). Before, it could, at up to five times the limit. A mended follower may wait 8 s for its next attempt. Beside a full volatile cache, durable shards keep less log for a follower that is away.
 
 **What is left.** A server whose inbound link is full keeps the shards that it leads, for as long as its answers take under 800 ms. Writes to those shards are then slow or fail, which a dead server would not cause.

@@ -4,6 +4,9 @@
 //! its snapshot was taken. None begins while the budget is crowded. Once the budget is exceeded
 //! they are given up, last of all the one that has been wanted for longest. So each in its turn has
 //! the whole budget, and goes to the end of the line if that was too little.
+//!
+//! A shard that nearly fills its server needs more than that under heavy writes. If its follower is
+//! fast enough, the writes are slowed before the budget is reached, and it may hold half as much again.
 
 use std::time::Duration;
 
@@ -16,11 +19,14 @@ use crate::Time;
 const PAUSE_MIN: Duration = Duration::from_millis(500);
 /// The pause doubles each time. A link that has been mended waits for the last one.
 const PAUSE_MAX: Duration = Duration::from_secs(8);
+/// By this time, what a catch-up holds tells more than its size does.
+const RESERVED_FOR: Duration = Duration::from_secs(2);
 
 /// A follower's place in the line for the budget.
 #[derive(Default)]
 pub(super) struct Turn {
     wanted_since: Time,
+    reserved_until: Time,
     /// It was given up for an older one's sake, and so keeps its place.
     has_given_way: bool,
     pause: Duration,
@@ -33,6 +39,7 @@ impl Turn {
     }
 
     pub(super) fn begin(&mut self, now: Time) {
+        self.reserved_until = now + RESERVED_FOR;
         if !std::mem::take(&mut self.has_given_way) {
             self.wanted_since = now;
         }
@@ -66,21 +73,41 @@ impl Replica {
     }
 
     /// All that they hold. One that has just begun holds nothing yet, so it counts as what it has
-    /// left to send, up to the size from which snapshots go one at a time anyway.
+    /// left to send, up to the size from which snapshots go one at a time anyway. That lapses, or
+    /// a slow follower would keep others waiting for memory that it does not use.
     pub(crate) fn catch_up_bytes(&self) -> u64 {
         let transfers = || self.peers.iter().filter_map(|it| it.transfer.as_ref());
         let replaced_bytes: u64 = transfers().map(|it| it.replaced_bytes(&self.state.table)).sum();
         let reserved_max = self.settings.limits.log_for_absent_bytes;
-        let reserved_bytes = transfers().map(|it| it.unsent_bytes().min(reserved_max)).sum();
+        let fresh = self.peers.iter().filter(|it| self.now < it.turn.reserved_until);
+        let fresh = fresh.filter_map(|it| it.transfer.as_ref());
+        let reserved_bytes = fresh.map(|it| it.unsent_bytes().min(reserved_max)).sum();
         (self.catch_up_log_bytes() + replaced_bytes).max(reserved_bytes)
     }
 
-    /// Gives up the catch-up that is furthest behind, if they hold more than they may.
+    /// What its catch-ups may hold for a follower that is fast enough, if the shard is so large that
+    /// this is more than the budget. That is at most the server's memory limit.
+    fn stretched_budget_bytes(&self) -> Option<u64> {
+        let budget_bytes = self.headroom.catch_up_bytes_max;
+        let bytes = budget_bytes.min(self.state.table.memory_bytes()) / 2 * 3;
+        (self.headroom.is_first_in_line && bytes > budget_bytes).then_some(bytes)
+    }
+
+    /// How much may be written during a catch-up before the budget has writes slowed.
+    pub(super) fn unslowed_bytes_max(&self) -> u64 {
+        self.stretched_budget_bytes().map_or(u64::MAX, |bytes| bytes / 2)
+    }
+
+    /// Gives up the catch-up that is furthest behind, if they hold more than they may. One that
+    /// is too slow goes first, so that it has no part of a budget that was stretched for another.
     pub(super) fn keep_within_budget(&mut self) {
         if self.catch_up_bytes() > self.headroom.catch_up_bytes_max
-            && let Some(rank) = (0..=LEARNER)
-                .filter(|&rank| self.peers[rank].is_being_caught_up())
-                .max_by_key(|&rank| self.log_bytes_held_for(rank))
+            && let Some(rank) =
+                (0..=LEARNER).filter(|&rank| self.peers[rank].is_being_caught_up()).max_by_key(
+                    |&rank| (!self.is_worth_waiting_for(rank), self.log_bytes_held_for(rank)),
+                )
+            && !(self.is_worth_waiting_for(rank)
+                && self.stretched_budget_bytes().is_some_and(|it| self.catch_up_bytes() <= it))
         {
             let peer = &mut self.peers[rank];
             (peer.catch_up, peer.transfer) = (None, None);

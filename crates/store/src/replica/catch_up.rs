@@ -37,21 +37,28 @@ pub(super) struct CatchUp {
     able_at: Time,
     snapshot_bytes: u64,
     allowance_bytes: u64,
-    /// How long the writers took to use up the allowance.
-    allowance_lasted: Option<Duration>,
+    /// How much had been written when writes were first to be slowed, and how long that took.
+    unslowed: Option<(u64, Duration)>,
 }
 
 impl CatchUp {
     /// Whether writes must wait, given how much log there is after the snapshot, and how much of it
     /// the follower has.
-    fn is_outrun(&mut self, written_bytes: u64, delivered_bytes: u64, now: Time) -> bool {
-        let Some(excess_bytes) = written_bytes.checked_sub(self.allowance_bytes) else {
+    fn is_outrun(
+        &mut self,
+        (written_bytes, delivered_bytes): (u64, u64),
+        unslowed_bytes_max: u64,
+        now: Time,
+    ) -> bool {
+        let unslowed_bytes =
+            self.unslowed.map_or(self.allowance_bytes.min(unslowed_bytes_max), |it| it.0);
+        let Some(excess_bytes) = written_bytes.checked_sub(unslowed_bytes) else {
             return false;
         };
         let elapsed = now.saturating_sub(self.began_at);
-        let lasted = *self.allowance_lasted.get_or_insert(elapsed);
+        let (_, lasted) = *self.unslowed.get_or_insert((unslowed_bytes, elapsed));
         let is_over_least_rate = 6 * u128::from(excess_bytes) * lasted.as_micros()
-            >= 5 * u128::from(self.allowance_bytes) * (elapsed - lasted).as_micros();
+            >= 5 * u128::from(unslowed_bytes) * (elapsed - lasted).as_micros();
         // A catch-up outlasts its backlog by a beat or two, and then there is nothing to wait for.
         is_over_least_rate && 2 * excess_bytes > delivered_bytes && delivered_bytes < written_bytes
     }
@@ -81,7 +88,7 @@ impl Replica {
             able_at: self.now,
             snapshot_bytes: self.state.table.memory_bytes(),
             allowance_bytes: allowance_bytes(&self.state, self.settings.limits),
-            allowance_lasted: None,
+            unslowed: None,
         });
         // By the next beat, the other follower may have trimmed what comes next.
         self.name_log_to_keep();
@@ -138,22 +145,34 @@ impl Replica {
         });
     }
 
-    /// Whether writes must wait for a follower that is catching up. They never wait for one that is
-    /// silent, whose disk is full or stalled, or that is too slow for that to help.
+    /// How much log there is after a follower's snapshot, and how much of it the follower has.
+    fn written_and_delivered_bytes(&self, rank: usize) -> Option<(u64, u64)> {
+        let written_bytes = self.node.store().end_offset() - self.peers[rank].catch_up?.offset;
+        Some((written_bytes, written_bytes - self.backlog_bytes(rank)?))
+    }
+
+    /// A follower is not if it is silent, its disk is full or stalled, or it is too slow for that to
+    /// help.
+    pub(super) fn is_worth_waiting_for(&self, rank: usize) -> bool {
+        let peer = &self.peers[rank];
+        let is_able = !peer.is_silent && peer.present(self.now).is_some_and(|it| it.room.disk);
+        let unsent_bytes = peer.transfer.as_ref().map_or(0, |it| it.unsent_bytes());
+        let progress = peer.catch_up.zip(self.written_and_delivered_bytes(rank));
+        progress.is_some_and(|(catch_up, (written_bytes, delivered_bytes))| {
+            let taken_bytes =
+                catch_up.snapshot_bytes.saturating_sub(unsent_bytes) + delivered_bytes;
+            is_able && ALLOWANCES_KEPT * taken_bytes >= written_bytes
+        })
+    }
+
+    /// Whether writes must wait for a follower that is catching up.
     pub(super) fn must_slow_writes(&mut self) -> bool {
         self.followers().any(|rank| {
-            let (now, backlog_bytes) = (self.now, self.backlog_bytes(rank));
-            let peer = &mut self.peers[rank];
-            let is_able = !peer.is_silent && peer.present(now).is_some_and(|it| it.room.disk);
-            let unsent_bytes = peer.transfer.as_ref().map_or(0, |it| it.unsent_bytes());
-            peer.catch_up.as_mut().zip(backlog_bytes).is_some_and(|(catch_up, backlog_bytes)| {
-                let written_bytes = self.node.store().end_offset() - catch_up.offset;
-                let delivered_bytes = written_bytes - backlog_bytes;
-                let taken_bytes =
-                    catch_up.snapshot_bytes.saturating_sub(unsent_bytes) + delivered_bytes;
-                let has_a_chance = ALLOWANCES_KEPT * taken_bytes >= written_bytes;
-                catch_up.is_outrun(written_bytes, delivered_bytes, now) && is_able && has_a_chance
-            })
+            let Some(progress) = self.written_and_delivered_bytes(rank) else { return false };
+            let (now, unslowed_bytes_max) = (self.now, self.unslowed_bytes_max());
+            let catch_up = self.peers[rank].catch_up.as_mut();
+            catch_up.is_some_and(|it| it.is_outrun(progress, unslowed_bytes_max, now))
+                && self.is_worth_waiting_for(rank)
         })
     }
 
@@ -201,9 +220,9 @@ mod tests {
             able_at: began_at,
             snapshot_bytes: 0,
             allowance_bytes: 40_000,
-            allowance_lasted: None,
+            unslowed: None,
         };
-        assert!(catch_up.is_outrun(95_000, 90_000, now));
-        assert!(!catch_up.is_outrun(95_000, 95_000, now));
+        assert!(catch_up.is_outrun((95_000, 90_000), u64::MAX, now));
+        assert!(!catch_up.is_outrun((95_000, 95_000), u64::MAX, now));
     }
 }

@@ -128,6 +128,38 @@ fn a_learner_is_filled_while_a_slow_follower_keeps_taking_the_budget() {
 }
 
 #[test]
+fn a_slow_follower_of_idle_shards_does_not_keep_the_budget_crowded() {
+    let mut shards = Shards::new(1, 300);
+    shards.restart_third(Some(SLOW));
+    let (world, _) = &mut shards.0[0];
+    world.clients.writing = false;
+    let held_bytes = |world: &mut World| Usage::of(world.replica(0)).catch_up_bytes;
+    world.run_until("a snapshot is under way", |it| it.status(2).unwrap().chunks_received > 0);
+    let reserved_bytes = held_bytes(world);
+    world.run_ms(3_000);
+    assert!(world.replica(0).snapshot_recipients().eq([2]));
+    assert!(held_bytes(world) < reserved_bytes / 2, "{} of {reserved_bytes}", held_bytes(world));
+}
+
+#[test]
+fn a_shard_that_fills_its_server_catches_up_under_writes_near_the_pace_of_its_snapshot() {
+    const LIMIT_BYTES: u64 = 2_300_000;
+    let mut shards = Shards::new(1, 800);
+    shards.restart_third(None);
+    let (before, deadline) = (shards.counts(), shards.0[0].0.now + Duration::from_secs(20));
+    while !shards.is_ready(0, 2) {
+        let ((all, _), (world, load)) = (shards.usages(0), &mut shards.0[0]);
+        assert!(world.now < deadline, "it never catches up");
+        assert!(all.catch_up_bytes <= LIMIT_BYTES, "{}", all.catch_up_bytes);
+        world.replica(0).set_headroom(all.share_of_catch_ups(LIMIT_BYTES / 3 * 2, &all));
+        load.run_ms(world, 1);
+    }
+    let [sent, saved] = [0, 1].map(|column| shards.counts()[column] - before[column]);
+    assert!(saved > sent * 5 / 6, "{saved} of {sent}");
+    shards.for_each(|world| world.check());
+}
+
+#[test]
 fn a_shard_queues_no_more_writes_than_its_server_has_room_for() {
     let mut world = World::new(1, 3);
     (world.clients.writing, world.answers) = (false, Some(Vec::new()));
