@@ -14,4 +14,4 @@ Two other ways were weighed and not built. Slowing by a sixth within the old bud
 
 **Cost.** A leader of such a shard may hold a third of its limit more, and slows writes sooner than 0.2.0 did.
 
-**What is left.** Such a shard still cannot catch up under writes that are clearly faster than its snapshot. 0.2.0 could, but with more than three times its limit.
+**What is left.** Such a shard still cannot catch up under writes that are clearly faster than its snapshot. 0.2.0 could, but with more than three times its limit. `a_shard_that_fills_its_server_catches_up_under_writes_that_outrun_its_snapshot` is marked for it.

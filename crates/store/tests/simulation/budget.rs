@@ -143,8 +143,18 @@ fn a_slow_follower_of_idle_shards_does_not_keep_the_budget_crowded() {
 
 #[test]
 fn a_shard_that_fills_its_server_catches_up_under_writes_near_the_pace_of_its_snapshot() {
+    catch_up_with_a_full_shard(800);
+}
+
+#[test]
+#[ignore = "known bug: a-full-busy-shard-never-catches-up"]
+fn a_shard_that_fills_its_server_catches_up_under_writes_that_outrun_its_snapshot() {
+    catch_up_with_a_full_shard(1_300);
+}
+
+fn catch_up_with_a_full_shard(bytes_per_ms: u64) {
     const LIMIT_BYTES: u64 = 2_300_000;
-    let mut shards = Shards::new(1, 800);
+    let mut shards = Shards::new(1, bytes_per_ms);
     shards.restart_third(None);
     let (before, deadline) = (shards.counts(), shards.0[0].0.now + Duration::from_secs(20));
     while !shards.is_ready(0, 2) {
