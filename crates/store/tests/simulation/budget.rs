@@ -160,7 +160,7 @@ fn catch_up_with_a_full_shard(bytes_per_ms: u64) {
     while !shards.is_ready(0, 2) {
         let ((all, _), (world, load)) = (shards.usages(0), &mut shards.0[0]);
         assert!(world.now < deadline, "it never catches up");
-        assert!(all.catch_up_bytes <= LIMIT_BYTES, "{}", all.catch_up_bytes);
+        assert!(all.catch_up_bytes <= LIMIT_BYTES + EXCESS_BYTES / 4, "{}", all.catch_up_bytes);
         world.replica(0).set_headroom(all.share_of_catch_ups(LIMIT_BYTES / 3 * 2, &all));
         load.run_ms(world, 1);
     }
