@@ -12,4 +12,6 @@ This is open. It came with [the rule for late writes](../rivals.md), and 0.2.0 s
 
 **A fix to try.** Read a load so slowly that no write queues for 40 ms.
 
+**A load with no rival.** After a pause of 0.5 s of their gateway, eight connections failed 497,566 and 520,069 of 960,000 writes in two runs, on servers limited to 128 MiB. 0.2.0 failed none. What a connection's kernel may have held counts from the pause, and the load itself most likely pushes that base out of the shards' memory. No test shows this part.
+
 **Test.** `two_loads_of_the_same_keys_fail_nothing_though_only_one_of_them_queues` is expected to fail.

@@ -403,6 +403,15 @@ pub struct ShardRecord {
     pub committed: Option<Checkpoint>,
 }
 
+/// Whether an answer has no later epoch or roster of a shard than the question had. No map names
+/// the first epoch of an imported shard.
+#[doc(hidden)]
+pub fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
+    let known = Latest { epoch: asked.latest.epoch.max(Epoch::FIRST), ..asked.latest };
+    let is_later = |it: Latest| it.epoch > known.epoch || it.roster.version > known.roster.version;
+    !news.iter().any(|(id, record)| *id == shard_id && is_later(record.latest))
+}
+
 impl From<Latest> for ShardRecord {
     fn from(latest: Latest) -> Self {
         Self { latest, committed: None }

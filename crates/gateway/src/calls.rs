@@ -158,8 +158,8 @@ impl<Session: Store> Calls<Session> {
         }));
     }
 
-    /// A flush fails if it would erase what another connection stored well after it was due. So does
-    /// one whose delay has lain unread, since it would come later than its client meant.
+    /// A flush fails if it would erase what another connection stored well after it was due. So
+    /// does one whose delay has lain unread, since it would come later than its client meant.
     fn call(&self, step: &Step, write: Write) -> Call<Outcome<Reply>> {
         let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
         let start =

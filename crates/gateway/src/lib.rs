@@ -219,7 +219,8 @@ impl Gateway {
             failed_reads,
             ..Shared::new(limits, session.sibling())
         };
-        // All connections write as one client, so that the store keeps their writes to a key in order.
+        // All connections write as one client, so that the store keeps their writes to a key in
+        // order.
         let (shared, session) = (Arc::new(shared), session.shared_sibling());
         Self { monitor: Monitor::new(&shared), shared, session }
     }

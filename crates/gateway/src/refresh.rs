@@ -22,7 +22,8 @@ const SHARDS_AT_ONCE_MAX: usize = 100;
 /// A new process's first calls may well time out, so it has this many tries in its first interval.
 const FIRST_TRIES: u32 = 20;
 
-/// Reads from every shard, and then from some each `interval`. The gateway writes through `session`.
+/// Reads from every shard, and then from some each `interval`. The gateway writes through
+/// `session`.
 pub(crate) async fn keep_reading(session: impl Store, interval: Duration, timeout: Duration) {
     read_all(&session, interval, timeout).await;
     for keys in key_in_each(session.shards()).chunks(SHARDS_AT_ONCE_MAX).cycle() {

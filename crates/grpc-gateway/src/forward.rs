@@ -181,7 +181,8 @@ impl Client {
     ) -> Result<(Request<RequestBody>, Charge), Box<Response<WholeBody>>> {
         self.calls_made.fetch_add(1, Relaxed);
         let mut request = request.map(|it| RequestBody::new(self.backlog.watch(it), &self.waits));
-        // A forwarded server's `:authority` is its own address. A proxy in front knows the name better.
+        // A forwarded server's `:authority` is its own address. A proxy in front knows the name
+        // better.
         if let Some(Ok(name)) = request.uri().authority().map(|it| it.as_str().try_into()) {
             request.headers_mut().entry("x-forwarded-host").or_insert(name);
         }

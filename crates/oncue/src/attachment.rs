@@ -44,7 +44,8 @@ impl Attachment {
     /// handler hangs; the process should then exit.
     ///
     /// A write that loses its host runs to its end on tokio, and this waits for it before it
-    /// returns. So it does for a write stream's handler. Before it fails, it waits for 10 s at most.
+    /// returns. So it does for a write stream's handler. Before it fails, it waits for 10 s at
+    /// most.
     pub fn serve(&self, service: Service) -> Result<(), Error> {
         let (host, names) = (self.uplink.host_addresses(), [service.name()]);
         crate::part::note_attached(self.uplink.socket(), service.name(), &host);

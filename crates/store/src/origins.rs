@@ -1,8 +1,8 @@
 //! Where a proxy's writes come from, and which of them are late. It needs format 14.
 //!
 //! A write that nobody awaits is *prompt* if its leader can show that it has come within
-//! [`PROMPT_TIME`] and a round trip. It then runs like an awaited one. Any other has a *base*: a log
-//! position that its proxy had heard of within that time. It runs only if its shard's
+//! [`PROMPT_TIME`] and a round trip. It then runs like an awaited one. Any other has a *base*: a
+//! log position that its proxy had heard of within that time. It runs only if its shard's
 //! [memory](crate::state) shows no rival change since. So no two machines' clocks are compared, and
 //! a wrong rate only scales the margin.
 //!
@@ -28,7 +28,8 @@ const STAMP_LIFE_MAX: Duration = Duration::from_secs(1);
 /// A proxy's clock is trusted to move a horizon on, or a change's beginning back, by no more. If it
 /// jumps, that bounds the harm.
 const RECKONING_MAX: Duration = Duration::from_millis(400);
-/// An attempt is sent back for a stamp unless all its writes are older. Those behind it need one too.
+/// An attempt is sent back for a stamp unless all its writes are older. Those behind it need one
+/// too.
 const STAMPED_WAIT_MAX_MS: u32 = 400;
 
 /// What a replica tells a proxy whose attempt it sends back.
@@ -72,7 +73,8 @@ fn surely_ms(time: Duration) -> u32 {
 }
 
 impl HeardStamp {
-    /// The term and the horizon of a write that counts from `since`, unless it came too late for it.
+    /// The term and the horizon of a write that counts from `since`, unless it came too late for
+    /// it.
     pub(crate) fn horizon(self, since: Time) -> Option<(u64, u64)> {
         let round_trip = self.heard_at.saturating_sub(self.asked_at).min(PROMPT_TIME);
         let age = (since + PROMPT_TIME + round_trip).checked_sub(self.heard_at)?;

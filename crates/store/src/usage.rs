@@ -167,7 +167,8 @@ impl Usage {
         let is_displaced = self.catch_up_bytes > 0 && counted.spare_log_bytes > spare_bytes_max;
         Headroom {
             is_used_up: over_bytes > headroom_bytes / 2 || is_displaced,
-            // Volatile keys make way only once the other logs have all of it, and that takes a moment.
+            // Volatile keys make way only once the other logs have all of it, and that takes a
+            // moment.
             is_overdrawn: is_to_blame && counted.bytes_over(limit_bytes) > headroom_bytes / 4 * 5,
             snapshot_bytes_max: limit_bytes
                 .saturating_add(HEADROOM_BYTES)

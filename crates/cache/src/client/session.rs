@@ -114,8 +114,8 @@ impl Session {
         Self { connection: number.get(), ..self.clone() }
     }
 
-    /// Has a shared sibling note how far it has seen a shard come. Its writes that are late later on
-    /// then need not fail for the changes so far.
+    /// Has a shared sibling note how far it has seen a shard come. Its writes that are late later
+    /// on then need not fail for the changes so far.
     ///
     /// # Panics
     /// If the cache has no such shard.

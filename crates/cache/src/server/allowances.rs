@@ -17,8 +17,8 @@ fn ceiling_bytes(limit_bytes: u64, durable_bytes: u64, mut quotas: Vec<u64>) -> 
     u64::MAX
 }
 
-/// The same, given each one's quota and what it holds. What a replica is not about to use is lent to
-/// the others, until it grows. So this is never less.
+/// The same, given each one's quota and what it holds. What a replica is not about to use is lent
+/// to the others, until it grows. So this is never less.
 pub fn lent_ceiling_bytes(limit_bytes: u64, durable_bytes: u64, replicas: &[(u64, u64)]) -> u64 {
     let ceiling_for = |quotas| ceiling_bytes(limit_bytes, durable_bytes, quotas);
     let sure_bytes = ceiling_for(replicas.iter().map(|it| it.0).collect());

@@ -12,11 +12,11 @@ use futures_util::future::join_all;
 use oncue::Client;
 use oncue_store::Latest;
 
-use super::exchange::{agrees, record_of};
+use super::exchange::record_of;
 use super::holding::all_shards;
 use super::records::Records;
 use super::shared::Shared;
-use crate::admin::{self, Exchange, Exchanged};
+use crate::admin::{self, Exchange, Exchanged, agrees};
 use crate::{CacheEntry, ShardMap};
 
 /// What has been said under one map, by shard id.

@@ -168,11 +168,3 @@ fn check(
 pub(super) fn stranger() -> Failure {
     Failure::Error("this is not the server that your map means; check that map's addresses".into())
 }
-
-/// Whether an answer has no later epoch or roster of a shard than the question had. No map names
-/// the first epoch of an imported shard.
-pub fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
-    let known = Latest { epoch: asked.latest.epoch.max(Epoch::FIRST), ..asked.latest };
-    let is_later = |it: Latest| it.epoch > known.epoch || it.roster.version > known.roster.version;
-    !news.iter().any(|(id, record)| *id == shard_id && is_later(record.latest))
-}

@@ -296,7 +296,7 @@ pub(super) fn keep(shared: &Shared, keeper: &Mutex<Keeper>) {
         if let Err(error) = keeper.lock().revive() {
             exit(&format!("cannot load a replica that has panicked ({error})"));
         }
-        shared.scans.forget_old(shared);
+        shared.scans.forget_old(&shared.slots, shared.memory_limit_bytes);
         let next_at = Instant::now() + REVIVAL_INTERVAL;
         while Instant::now() < next_at && !shared.is_stopping() {
             let is_sharing = keeper.lock().share_memory();

@@ -17,11 +17,11 @@ use oncue_store::{Epoch, HandedEpochs, Latest, RECORDS_REST_MAX, Withheld};
 
 use super::canvass::Canvass;
 use super::disk::Disk;
-use super::exchange::{agrees, record_of};
+use super::exchange::record_of;
 use super::records::Records;
 use super::shared::Shared;
 use super::tenure::{Handovers, Report, Tenure};
-use crate::admin::{self, Exchange, Exchanged, ShardRecord};
+use crate::admin::{self, Exchange, Exchanged, ShardRecord, agrees};
 use crate::{ServerEntry, ShardMap};
 
 /// A pair that has gone back stops within two seconds, even if one call to it is lost.

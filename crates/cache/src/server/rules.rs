@@ -1,8 +1,7 @@
 //! The parts of roll calls and recorders that have no I/O. They may change in any release.
 
-pub use super::exchange::agrees;
 pub use super::records::{Recollection, Records};
 pub use super::roll_call::roll::{CALLS_MAX, Roll};
 pub use super::roll_call::{Cleared, Completeness, CopyStatus};
 pub use super::tenure::{Handovers, Report, Tenure};
-pub use crate::admin::ShardRecord;
+pub use crate::admin::{ShardRecord, agrees};

@@ -8,8 +8,8 @@ use oncue::Failure;
 use oncue_store::{Holds, ScanCursor, ScanPart, Seen, Time, View};
 use parking_lot::Mutex;
 
-use super::shared::Shared;
 use super::slot::Slot;
+use super::slots::Slots;
 use crate::wire::ScanRequest;
 
 const SCANS_MAX: usize = 256;
@@ -51,15 +51,14 @@ impl Scans {
     }
 
     /// This may free a whole table, so it is not for a core.
-    pub(super) fn forget_old(&self, shared: &Shared) {
+    pub(super) fn forget_old(&self, slots: &Slots, bytes_max: u64) {
         let (now, mut scans) = (crate::now(), self.0.lock());
         let mut old = Vec::from_iter(scans.extract_if(.., |_, (_, until)| *until <= now));
         let weigh = |(&key, (view, until)): (&Key, &Kept)| {
-            let slot = shared.find(key.0);
-            let latest = slot.and_then(|it| shared.with_slot(it, |slot| slot.view.load_full())?);
+            let latest = slots.with_shard(key.0, |slot| slot.view.load_full()).flatten();
             (*until, key, view.bytes_replaced_in(latest.as_deref()))
         };
-        let excess = excess(scans.iter().map(weigh).collect(), shared.memory_limit_bytes);
+        let excess = excess(scans.iter().map(weigh).collect(), bytes_max);
         old.extend(excess.iter().filter_map(|key| scans.remove_entry(key)));
         drop(scans);
     }

@@ -11,9 +11,8 @@ use oncue_store::Latest;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::exchange::agrees;
 use super::holding::all_shards;
-use crate::admin::ShardRecord;
+use crate::admin::{ShardRecord, agrees};
 use crate::{REPLICAS_MAX, ShardMap};
 
 /// The shards of which a recorder has had a handover since the panel last changed.

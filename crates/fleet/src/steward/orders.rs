@@ -34,8 +34,8 @@ impl Order {
     }
 
     /// Changes the map, and returns what the operator must be told. It fails, and changes nothing,
-    /// if that would stop a shard that serves, or overload a server. But a server that is silent can always be released,
-    /// since that may be all that other shards wait for.
+    /// if that would stop a shard that serves, or overload a server. But a server that is silent
+    /// can always be released, since that may be all that other shards wait for.
     pub fn carry_out(&self, map: &mut ShardMap, survey: &Survey) -> Result<Vec<String>, Error> {
         // Nothing could be judged.
         survey.check_allowed()?;

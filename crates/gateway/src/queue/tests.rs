@@ -196,7 +196,8 @@ async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
     assert_eq!(poll_once(reply(&mut client)).await, Some(None));
 }
 
-/// The reply to a write that is in doubt comes only if the write is tried until its outcome is known.
+/// The reply to a write that is in doubt comes only if the write is tried until its outcome is
+/// known.
 #[derive(Clone)]
 struct Stalling;
 

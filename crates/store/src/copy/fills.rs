@@ -72,8 +72,9 @@ impl Fills {
         ended.filter_map(|fill| Some(fill.sending?.table)).collect()
     }
 
-    /// What the fills keep of values that `table` no longer has, unless another thread has the lock.
-    /// If that is over `bytes_max`, the latest fill is given up, and its table is returned too.
+    /// What the fills keep of values that `table` no longer has, unless another thread has the
+    /// lock. If that is over `bytes_max`, the latest fill is given up, and its table is returned
+    /// too.
     pub(super) fn charge(&self, table: &Table, bytes_max: u64) -> Option<(u64, Option<Table>)> {
         let mut fills = self.0.try_lock().ok()?;
         let total_bytes = |fills: &[Fill]| -> u64 {

@@ -6,7 +6,8 @@
 //! the whole budget, and goes to the end of the line if that was too little.
 //!
 //! A shard that nearly fills its server needs more than that under heavy writes. If its follower is
-//! fast enough, the writes are slowed before the budget is reached, and it may hold half as much again.
+//! fast enough, the writes are slowed before the budget is reached, and it may hold half as much
+//! again.
 
 use std::time::Duration;
 
@@ -85,8 +86,8 @@ impl Replica {
         (self.catch_up_log_bytes() + replaced_bytes).max(reserved_bytes)
     }
 
-    /// What its catch-ups may hold for a follower that is fast enough, if the shard is so large that
-    /// this is more than the budget. That is at most the server's memory limit.
+    /// What its catch-ups may hold for a follower that is fast enough, if the shard is so large
+    /// that this is more than the budget. That is at most the server's memory limit.
     fn stretched_budget_bytes(&self) -> Option<u64> {
         let budget_bytes = self.headroom.catch_up_bytes_max;
         let bytes = budget_bytes.min(self.state.table.memory_bytes()) / 2 * 3;

@@ -125,7 +125,8 @@ impl Replica {
         let short = PRESENCE + 2 * peer.distance() + FLUSHES_A_ROUND * peer.stamps.flush_time();
         peer.has_caught_up = match finished {
             Some((_, began_at)) => now <= began_at + short,
-            // The shortest round of a follower that is far, or has a slow disk, takes several beats.
+            // The shortest round of a follower that is far, or has a slow disk, takes several
+            // beats.
             None => peer.has_caught_up && now < since + short.max(3 * peer.distance()),
         };
         if peer.has_caught_up && peer.transfer.is_none() {
@@ -151,8 +152,8 @@ impl Replica {
         Some((written_bytes, written_bytes - self.backlog_bytes(rank)?))
     }
 
-    /// A follower is not if it is silent, its disk is full or stalled, or it is too slow for that to
-    /// help.
+    /// A follower is not if it is silent, its disk is full or stalled, or it is too slow for that
+    /// to help.
     pub(super) fn is_worth_waiting_for(&self, rank: usize) -> bool {
         let peer = &self.peers[rank];
         let is_able = !peer.is_silent && peer.present(self.now).is_some_and(|it| it.room.disk);

@@ -204,8 +204,8 @@ impl Replica {
     }
 
     /// Takes a peer's reading, after the entries that came with it. It counts from now, since a
-    /// time of arrival may rest on the wall clock. But it may be as old as the envelope of ours that
-    /// it echoes.
+    /// time of arrival may rest on the wall clock. But it may be as old as the envelope of ours
+    /// that it echoes.
     pub(super) fn hear_clock(
         &mut self,
         (from, sender): (usize, &Standing),

@@ -43,7 +43,8 @@ pub struct Status {
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
-    /// The same, or its leader's if that is more. It is unknown while it has neither keys nor leader.
+    /// The same, or its leader's if that is more. It is unknown while it has neither keys nor
+    /// leader.
     pub shard_bytes: Option<u64>,
     /// What they may take, if that has a limit of its own.
     pub quota_bytes: Option<u64>,

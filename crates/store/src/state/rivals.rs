@@ -1,7 +1,8 @@
 //! A shard's memory of who has changed which key, by which it judges [late writes](crate::origins).
 //!
-//! A *rival* is a change to a late write's key, after its base and its horizon, that it need not follow. A
-//! write that may have one does not run. What has been forgotten may have been to any key.
+//! A *rival* is a change to a late write's key, after its base and its horizon, that it need not
+//! follow. A write that may have one does not run. What has been forgotten may have been to any
+//! key.
 //!
 //! The memory is only appended to, and is read only for a request that has a late write. Replies
 //! depend on it, so it is the same on every replica, and snapshots hold it. It is empty until an
@@ -154,8 +155,8 @@ impl Rivals {
         self.blocks.push_back(Arc::new(block));
     }
 
-    /// A flush has taken effect in the entry of this index and time. One that had a delay is a rival
-    /// even of its own connection's writes, which may have been sent within that.
+    /// A flush has taken effect in the entry of this index and time. One that had a delay is a
+    /// rival even of its own connection's writes, which may have been sent within that.
     pub(super) fn note_flush(&mut self, (index, time_ms): (u64, u64)) {
         let Author { client, connection } = self.flusher.take().unwrap_or_default();
         let mark = Mark { index, began_ms: time_ms };

@@ -24,7 +24,8 @@ pub(super) struct WriteDate {
 
 impl WriteDate {
     /// A proxy's write fails if it gives way, so it may count from too early a moment. Any other
-    /// passes for saved, and must count from one that is after any read which its caller made first.
+    /// passes for saved, and must count from one that is after any read which its caller made
+    /// first.
     pub(super) fn new(
         (source, stamp): (Source, Option<Stamp>),
         timing: Option<Timing>,

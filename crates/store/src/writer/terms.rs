@@ -59,8 +59,8 @@ impl<Moment> Timing<Moment> {
 pub struct Source {
     /// The present time.
     pub at: Time,
-    /// Which of a proxy's clients has sent it, or zero. If such a write is patient and late, it ends
-    /// as [`Ending::Overtaken`] rather than undo another's change.
+    /// Which of a proxy's clients has sent it, or zero. If such a write is patient and late, it
+    /// ends as [`Ending::Overtaken`] rather than undo another's change.
     pub connection: u32,
     /// The cluster is of format 14 or later, and so judges such a write by a log position.
     pub has_base: bool,

@@ -11,8 +11,8 @@ use crate::world::World;
 
 /// A shard has 2 MB.
 const BUDGET_BYTES: u64 = 2_000_000;
-/// The budget is enforced within two beats. Until then four shards take 600 bytes a ms each, and a write
-/// costs its entry, with a fifth more for overheads, and the value that it replaces.
+/// The budget is enforced within two beats. Until then four shards take 600 bytes a ms each, and a
+/// write costs its entry, with a fifth more for overheads, and the value that it replaces.
 const EXCESS_BYTES: u64 = 2 * 40 * 4 * 600 * 22 / 10;
 const SLOW: Speeds = Speeds { entries_bytes_per_ms: 60, snapshot_bytes_per_ms: 30 };
 const NEWCOMER: usize = 3;

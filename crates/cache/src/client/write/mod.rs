@@ -171,7 +171,8 @@ impl ShardWriter {
         self.handle(0, Input::Write(write, deadline, retry, caller));
     }
 
-    /// Has it look at the time, and at its session's position. It will release any claim that is overdue and has no reply yet.
+    /// Has it look at the time, and at its session's position. It will release any claim that is
+    /// overdue and has no reply yet.
     pub(super) fn stir(self: &Arc<Self>) {
         self.handle(0, Input::Stir);
     }

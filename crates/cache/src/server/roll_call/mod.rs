@@ -11,8 +11,8 @@
 //! A recovery election also waits for each of the shard's recorders, which may be the only one to
 //! know of some writes, and needs one that has not lost its record. Where a warrant takes several,
 //! it may do without one less than that. Former recorders may know more still. So unless a present
-//! one has a [handover](super::tenure), it needs the own answer of every server that no operator has
-//! released. A start with a proof has lost no write, so it waits for none of these.
+//! one has a [handover](super::tenure), it needs the own answer of every server that no operator
+//! has released. A start with a proof has lost no write, so it waits for none of these.
 //!
 //! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
 //! `answering` the other end.
@@ -155,7 +155,8 @@ impl RollCall {
         self.examined.load().as_ref().is_some_and(|it| it.saved.is_complete && is_within(it))
     }
 
-    /// The panel of `map`, which is in use, if this server would come back with it from a power cut.
+    /// The panel of `map`, which is in use, if this server would come back with it from a power
+    /// cut.
     pub(super) fn saved_panel(&self, map: &Arc<ShardMap>) -> Option<u64> {
         self.examined.load().as_ref().filter(|it| Arc::ptr_eq(map, &it.map))?.saved_panel
     }

@@ -176,7 +176,8 @@ impl Roll {
     /// The servers to call, those that were called least often first. An active one is called again
     /// while it is needed to speak for the silent and cannot, as for a moment after it starts. If
     /// this server `needs_agreement`, each is also called until it has the same map. A recorder is
-    /// called until some recorder has a record of each shard, and while a handover could end a wait.
+    /// called until some recorder has a record of each shard, and while a handover could end a
+    /// wait.
     pub fn pending(&self, needs_agreement: bool) -> Vec<&ServerEntry> {
         let is_any_silent = self.silent().next().is_some();
         let (is_any_unrecorded, needs_all) = (self.unrecorded().next().is_some(), self.needs_all());

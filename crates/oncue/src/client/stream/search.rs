@@ -21,7 +21,8 @@ const ROUNDS_MAX: u32 = 4;
 /// There is no other to leave a lone replica for. Short timeouts would only have it take a burst of
 /// new streams for an overload.
 const LONE_FIRST_ROUND: u32 = 2;
-/// After an overload has refused it, a stream waits for up to as long as it has tried, within these.
+/// After an overload has refused it, a stream waits for up to as long as it has tried, within
+/// these.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// A host also declines for reasons that soon pass, so it is asked so many times more.

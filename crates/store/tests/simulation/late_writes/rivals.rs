@@ -44,8 +44,8 @@ fn run(seed: u64) -> [u64; 3] {
     [late, failed, check(&world, &gateways, Time::ZERO, false)]
 }
 
-/// Demands a rival for each write that has failed, unless its shard `may_lack` its base. Returns how
-/// many have.
+/// Demands a rival for each write that has failed, unless its shard `may_lack` its base. Returns
+/// how many have.
 pub(crate) fn check_failed(
     gateways: &[Gateway],
     may_lack: impl Fn(&Gateway, &Sent) -> bool,

@@ -1,4 +1,5 @@
-//! The same search in a fleet, with roll calls, recorders, repair, edits of the map and the upgrade.
+//! The same search in a fleet, with roll calls, recorders, repair, edits of the map and the
+//! upgrade.
 //!
 //! Every machine reads the map as late as it likes. The shard moves only as the product's steward
 //! asks, and its replicas hold a recovery election only when the product's roll call lets them.
