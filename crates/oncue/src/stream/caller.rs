@@ -1,7 +1,7 @@
 //! Which calls a stream's caller makes, once its stream has a host.
 //!
 //! A pull waits for the callee's bytes and credit. A call that is known to carry many bytes needs a
-//! place in its path's [window](super::Window). When nothing else has been answered for a while, an
+//! place in its path's `Window`. When nothing else has been answered for a while, an
 //! empty call shows each side that the other is alive. A call that fails is made again, until the
 //! callee has long been silent.
 //!
