@@ -59,3 +59,7 @@ Log is now counted in three parts. What is not applied, with the short tail, can
 | a session's queued writes | 1,024 | shards | **not charged:** they are the caller's own values. The memcached gateway charges its clients for them. |
 
 The last nine rows were read and not measured. Each charged pool fits beside the keys, but all of them at once, with a slow disk and a backup, can pass three times the limit. No run was under a cgroup.
+
+## A slow follower of one full shard
+
+A model that wrote none of the code ran that after the oldest catch-up was given more room, with 35 to 50 MB of writes a second and a follower at 100 to 240 Mbit/s. The leader peaked at 510 MiB under a limit of 200, at 384 under 128, and at 303 under 100. With the follower dead, those were 337, 251 and about 220.

@@ -69,3 +69,10 @@ That was before horizons. A later run, with the machine so crowded that a tenth 
 - A change in the last second before all servers pause is a rival at a gateway that has not heard of it.
 - Each change takes 40 more bytes for up to three minutes, in memory and in snapshots. An idle gateway reads up to 100 keys a second.
 - The cost in throughput was not measured.
+
+## What the last mends cost
+
+A third model that wrote none of the code ran the cases of shut windows again, and no confirmed change was undone. It found two needless failures, which are open. Both fail the fence.
+
+- **A stall that no silence ends.** After a cut of 2 s, a `set` or `delete` that came 8 or 30 s later failed if another connection had just set its key. At 188 s, writes to new keys failed too. Untried: to ask the kernel whether the client has been heard to know of the open window.
+- **A write that gives way from its stall's start, at format 13.** Its connection's earlier write in the same stall is dated from when it was read, and so seems the later one. After a pause of 1 s, 50 of 50 keys kept their first value, in three rounds of four. To date both from the stall's start would let a confirmed write overtake too little, which had lost values in a roll. Untried: to apply that date only behind a full backlog.
