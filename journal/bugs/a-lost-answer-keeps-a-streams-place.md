@@ -8,4 +8,4 @@
 
 **Fix.** It is open, and nothing has been tried. If the caller named its stream in the opening, a repeated one could get the same place, and the caller could close a place whose answer it never had. A shorter wait for streams that have not started would instead lose those whose callers pause. With the default limit, one process would have to lose over 1,600 such answers a second at one host.
 
-**Test.** The marked `a_stream_whose_first_answer_is_lost_needs_only_one_place`. It passes with a limit of 200.
+**Test.** The marked `a_stream_whose_first_answer_is_lost_needs_only_one_place`. It had one replica, and began to pass once a lone replica's first opening was given 800 ms in place of 50. The cause is unchanged, so it now has a second, silent replica.

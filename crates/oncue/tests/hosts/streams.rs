@@ -340,7 +340,10 @@ async fn a_stream_whose_first_answer_is_lost_needs_only_one_place() {
     let relay = socket.local_addr().unwrap();
     let pair = Pair::with(Config { aliases: vec![relay], ..config() }, [mirror().streams_max(2)]);
     relay_but_for_the_first_answer(socket, pair.server);
-    let (sender, mut receiver) = pair.client.open(&pair.client.shard(&[relay]).unwrap(), MIRROR);
+    // A lone replica is given time enough to repeat its answer.
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let shard = pair.client.shard(&[relay, silent.local_addr().unwrap()]).unwrap();
+    let (sender, mut receiver) = pair.client.open(&shard, MIRROR);
     sender.finish();
     assert_eq!(receiver.recv().await, Ok(None));
 }
