@@ -1,6 +1,7 @@
 //! Services and their handlers.
 
 mod batched;
+mod openings;
 mod served;
 mod streams;
 

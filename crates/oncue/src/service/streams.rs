@@ -11,6 +11,7 @@ use oncue_sched::STREAM_METHODS;
 use parking_lot::Mutex;
 
 use super::Service;
+use super::openings::Openings;
 use super::served::{Served, Table};
 use crate::part::Addressee;
 use crate::stream::{Open, Opened, Parcel};
@@ -175,7 +176,11 @@ impl Service {
         let door = Door { service, addressee, entries, streams_max, table: Arc::clone(&table) };
         let [open, push, pull] = STREAM_METHODS;
         let exchange = move |context, request| exchange(Arc::clone(&table), context, request);
-        self.handle(Method::read(service, open), move |context, open| door.open(context, open))
+        let openings = Openings::new();
+        let answer = move |context: &Context, open: Open| {
+            openings.once(open.number, || door.open(context, open))
+        };
+        self.handle(Method::read(service, open), answer)
             .handle_async(RawMethod::raw_read(service, push), exchange.clone())
             .handle_async(RawMethod::raw_read(service, pull), exchange)
     }
@@ -192,7 +197,7 @@ struct Door {
 
 impl Door {
     fn open(&self, call: &Context, open: Open) -> Result<Opened, Failure> {
-        let Open { method, head, time_left_us, peer, is_read } = open;
+        let Open { method, head, time_left_us, peer, is_read, number: _ } = open;
         let named = self.entries.get(&Some(method.clone()));
         // A host that knows no methods has only its caller's word.
         if is_read && named.is_some_and(|(entry, _)| entry.is_write) {

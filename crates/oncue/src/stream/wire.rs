@@ -41,6 +41,10 @@ pub(crate) struct Open {
     /// Its caller takes it for a read, and so may open it again when it is lost.
     #[prost(bool, tag = 5)]
     pub(crate) is_read: bool,
+    /// Drawn at random, and the same until the host has answered, so that a repeat of this opening
+    /// takes no second place. Callers of 0.2.0 have none.
+    #[prost(fixed64, optional, tag = 6)]
+    pub(crate) number: Option<u64>,
 }
 
 #[derive(Clone, Copy, Message)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -305,7 +305,6 @@ async fn a_process_gets_half_of_the_places_and_is_then_told_so() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "known bug, at times: a-streams-place-is-not-always-free"]
 async fn a_stream_that_has_ended_has_left_its_place_to_the_next() {
     let pair = Pair::new(mirror().streams_max(1));
     for _ in 0..500 {
@@ -315,19 +314,20 @@ async fn a_stream_that_has_ended_has_left_its_place_to_the_next() {
     }
 }
 
-/// Relays for `server`, but loses all that it sends for 100 ms from when it first gives a place.
-fn relay_but_for_the_first_answer(socket: UdpSocket, server: Host) {
+/// Relays for `server`, but for those of its datagrams that are lost.
+fn relay(
+    socket: UdpSocket,
+    server: SocketAddr,
+    mut is_lost: impl FnMut() -> bool + Send + 'static,
+) {
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     std::thread::spawn(move || {
-        let (mut datagram, mut caller, mut opened_at) = (vec![0; 1 << 16], None, None);
+        let (mut datagram, mut caller) = (vec![0; 1 << 16], None);
         while let Ok((length, from)) = socket.recv_from(&mut datagram) {
-            if stats(&server).open > 0 {
-                opened_at.get_or_insert_with(oncue::now);
-            }
-            if from != server.address() {
+            if from != server {
                 caller = Some(from);
-                socket.send_to(&datagram[..length], server.address()).unwrap();
-            } else if opened_at.is_none_or(|it| oncue::now() > it + Duration::from_millis(100)) {
+                socket.send_to(&datagram[..length], server).unwrap();
+            } else if !is_lost() {
                 socket.send_to(&datagram[..length], caller.unwrap()).unwrap();
             }
         }
@@ -335,18 +335,42 @@ fn relay_but_for_the_first_answer(socket: UdpSocket, server: Host) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "known bug: a-lost-answer-keeps-a-streams-place"]
 async fn a_stream_whose_first_answer_is_lost_needs_only_one_place() {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let relay = socket.local_addr().unwrap();
-    let pair = Pair::with(Config { aliases: vec![relay], ..config() }, [mirror().streams_max(2)]);
-    relay_but_for_the_first_answer(socket, pair.server);
+    let alias = socket.local_addr().unwrap();
+    let pair = Pair::with(Config { aliases: vec![alias], ..config() }, [mirror().streams_max(2)]);
+    let (server, mut opened_at) = (pair.server, None);
+    relay(socket, server.address(), move || {
+        if stats(&server).open > 0 {
+            opened_at.get_or_insert_with(oncue::now);
+        }
+        opened_at.is_some_and(|it| oncue::now() <= it + Duration::from_millis(100))
+    });
     // A lone replica is given time enough to repeat its answer.
     let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let shard = pair.client.shard(&[relay, silent.local_addr().unwrap()]).unwrap();
+    let shard = pair.client.shard(&[alias, silent.local_addr().unwrap()]).unwrap();
     let (sender, mut receiver) = pair.client.open(&shard, MIRROR);
     sender.finish();
     assert_eq!(receiver.recv().await, Ok(None));
+}
+
+/// Once openings are known to be brief, a host keeps nothing of them, and a probe runs one again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_place_serves_stream_after_stream_while_answers_are_lost() {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let alias = socket.local_addr().unwrap();
+    let pair = Pair::with(Config { aliases: vec![alias], ..config() }, [mirror().streams_max(1)]);
+    let mut count = 0;
+    relay(socket, pair.server.address(), move || {
+        count += 1;
+        count % 47 == 0
+    });
+    let shard = pair.client.shard(&[alias]).unwrap();
+    for _ in 0..300 {
+        let (sender, mut receiver) = pair.client.open(&shard, MIRROR);
+        sender.finish();
+        assert_eq!(receiver.recv().await, Ok(None));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

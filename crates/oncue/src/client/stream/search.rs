@@ -4,11 +4,13 @@
 //! nothing, and so a replica that is silent can be left for another even if the stream writes.
 //! The search goes on if the chosen replica's handler declines.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prost::Message;
+use smallvec::SmallVec;
 
 use super::{Calling, Path};
 use crate::client::{Client, Reroute, Shard};
@@ -45,6 +47,8 @@ pub(super) struct Search {
     declines: u32,
     /// The replicas that this round has yet to hear from. The last is being asked.
     replicas: Vec<Shard>,
+    /// The number of the opening at each replica that has not answered it, and may have run it.
+    unanswered: SmallVec<[(SocketAddr, u64); 2]>,
     /// The most telling of this round's refusals.
     refusal: Option<StreamError>,
     hopes: Hopes,
@@ -80,6 +84,7 @@ impl Search {
             round,
             declines: 0,
             replicas,
+            unanswered: SmallVec::new(),
             refusal,
             hopes,
         }
@@ -111,14 +116,27 @@ impl Search {
         self.ask();
     }
 
-    fn ask(self) {
+    /// The number for the replica that is being asked.
+    fn opening_number(&mut self) -> u64 {
+        let asked = self.replicas.last().and_then(|it| it.addresses().next());
+        let asked = asked.expect("a round ends when none is left");
+        let earlier = self.unanswered.iter().find(|it| it.0 == asked).map(|it| it.1);
+        earlier.unwrap_or_else(|| {
+            let number = rand::random();
+            self.unanswered.push((asked, number));
+            number
+        })
+    }
+
+    fn ask(mut self) {
         if self.calling.state.lock().caller.flow.stopped().is_some() {
             return;
         }
+        let number = Some(self.opening_number());
         let (now, (method, request)) = (crate::now(), &self.open);
         let time_left = (self.deadline != Time::NEVER).then(|| self.deadline - now);
         let time_left_us = time_left.map(|it| it.as_micros() as u64 + 1);
-        let request = Open { time_left_us, peer: *PEER, ..request.clone() }.encode_to_vec();
+        let request = Open { time_left_us, peer: *PEER, number, ..request.clone() }.encode_to_vec();
         let replica = self.replicas.last().expect("a round ends when none is left");
         let replica = Shard(Arc::clone(&replica.0), self.shard.1, None, None);
         let client = self.client.with_timeout(FIRST_TIMEOUT * 4u32.pow(self.round));
@@ -129,6 +147,9 @@ impl Search {
 
     fn on_outcome(mut self, outcome: Outcome<Buffer>) {
         let replica = self.replicas.pop().expect("it was being asked");
+        if matches!(outcome, Outcome::Response(_)) {
+            self.unanswered.retain(|it| replica.addresses().all(|address| address != it.0));
+        }
         let refusal = match outcome {
             Outcome::Response(Ok(body)) => match Opened::decode(&body[..]) {
                 Ok(Opened { token: Some(token) }) => {
@@ -180,6 +201,8 @@ impl Search {
         let router = router.filter(|_| self.hopes.new_shard && now < self.started_at + PATIENCE);
         match router.map(|it| it(now - self.started_at)) {
             Some(Reroute::To(shard)) => {
+                // A place that is waiting was given for the former shard.
+                self.unanswered.clear();
                 (self.shard, self.round) = (shard, 0);
                 self.begin_round();
             }
