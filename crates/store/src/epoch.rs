@@ -10,6 +10,13 @@ const SHORT_INDEX_BITS: u32 = 38;
 const NUMBER_MAX: u32 = Epoch::of_position(u64::MAX).number;
 /// An epoch has room for ten elections a second for thirteen years.
 const TERM_BITS: u32 = 32;
+/// A log skips this many versions for each number by which its epoch rises.
+pub(crate) const EPOCH_VERSIONS: u64 = 1 << 26;
+/// More versions than a log uses between its last record and the end of its warrant.
+pub const UNRECORDED_VERSIONS: u64 = EPOCH_VERSIONS / 2;
+/// Numbers are skipped no further, so that a durable shard keeps as many long epochs again. That is
+/// enough for a loss of a trillion writes.
+const SKIPPED_NUMBER_MAX: u32 = FIRST_SHORT / 2;
 
 /// Names one log, from the moment that an operator founded the shard or forced it to go on. The
 /// shard map hands epochs out, each later than the last. The default is no epoch at all, which is
@@ -34,6 +41,14 @@ impl Epoch {
     pub fn next(self, nonce: u32) -> Option<Self> {
         let founding = if self.number == 0 { nonce } else { self.founding };
         (self.number < NUMBER_MAX).then(|| Self { number: self.number + 1, nonce, founding })
+    }
+
+    /// This epoch, with a number so high that its versions begin well above one that a lost log has
+    /// `used`. It is to go on from a log of the epoch `from`, whose `last` version is given.
+    pub fn past_version(self, used: u64, (from, last): (Self, u64)) -> Self {
+        let skips = used.saturating_add(UNRECORDED_VERSIONS).saturating_sub(last);
+        let number = u64::from(from.max(Self::FIRST).number) + skips.div_ceil(EPOCH_VERSIONS);
+        Self { number: self.number.max(number.min(SKIPPED_NUMBER_MAX.into()) as u32), ..self }
     }
 
     /// The first epoch of a founding.

@@ -47,7 +47,7 @@ pub use dates::{Stamp, Waits};
 pub use distance::ROUND_TRIP_MAX;
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
-pub use epoch::Epoch;
+pub use epoch::{Epoch, UNRECORDED_VERSIONS};
 pub use format::{format_of_entry, format_of_snapshot};
 pub use history::{Holds, SPANS_MAX, Seen};
 pub use origins::{Origins, Sighting};

@@ -35,6 +35,8 @@ pub struct Status {
     pub first_index: u64,
     /// The index of the last entry that it applied.
     pub applied: u64,
+    /// The highest version that the entries up to there have given a value, or skipped.
+    pub last_version: u64,
     /// Entries that a peer, or its own log, has shown to be committed, and that it has not applied.
     pub lag: u64,
     /// Of the snapshot that it is being sent, if any.
@@ -163,6 +165,7 @@ impl Replica {
             written_in: self.written_in(),
             first_index: self.node.raft.raft_log.first_index(),
             applied: self.state.summary.index,
+            last_version: self.state.last_version(),
             lag: self.highest_commit().saturating_sub(self.state.summary.index),
             chunks_received: self.chunks_received(),
             keys: self.state.table.keys(),

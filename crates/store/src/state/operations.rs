@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use super::{State, Summary};
+use crate::epoch::EPOCH_VERSIONS;
 use crate::table::{Header, Item, NEVER_MS};
 use crate::{Change, Epoch, ItemRef, Marks, Reply, VALUE_BYTES_MAX, Value, Write};
 
 /// What one request may copy of old values: about a millisecond's work.
 const COPIED_BYTES_MAX: usize = 4 << 20;
 
-/// An epoch skips this many versions, which is more than it should ever have given up.
-const EPOCH_VERSIONS: u64 = 1 << 26;
 /// Some of memcached's clients hold a version in 32 bits. So a span skips less than a small share
 /// of what is left of these, which is also the odds against a repeat.
 const SPARE_VERSIONS: u64 = 1 << 31;
@@ -29,6 +28,11 @@ impl State {
         self.summary.last_cas += u64::from(epoch.nonce) % (SPARE_VERSIONS / 2);
         self.summary.epoch_of_versions = epoch.number;
         self
+    }
+
+    /// The highest version that it has given a value, or skipped.
+    pub(crate) fn last_version(&self) -> u64 {
+        self.summary.last_cas
     }
 
     /// Moves on to versions that no other log of the shard has given out. Nothing here knows how

@@ -80,6 +80,28 @@ fn versions_of_a_forced_epoch_are_above_all_that_it_gave_up() {
 }
 
 #[test]
+fn a_forced_epoch_begins_above_the_recorded_versions_of_many_lost_leaders() {
+    for (seed, is_founded_again) in (0..4).zip([false, true].into_iter().cycle()) {
+        let mut world = World::new(seed, 3);
+        let kept = if is_founded_again { Disk::default() } else { world.servers[0].disk.clone() };
+        while world.status(0).unwrap().last_version < 3 << 26 {
+            let leader = (0..3).find(|&it| world.status(it).unwrap().leads);
+            leader.into_iter().for_each(|it| world.kill(it));
+            (0..3).for_each(|it| world.start(it));
+            world.await_write();
+        }
+        let recorded = world.status(0).unwrap().last_version;
+        let given_up = write(&mut world);
+        go_back_to(&mut world, &[kept, Disk::default(), Disk::default()]);
+        let (chosen, next) = (world.status(0).unwrap(), Epoch::FIRST.next(0).unwrap());
+        let epoch = next.past_version(recorded, (chosen.epoch, chosen.last_version));
+        world.skipped_epochs = epoch.number - next.number;
+        world.force(0);
+        assert!(write(&mut world).first() > given_up.last(), "seed {seed}");
+    }
+}
+
+#[test]
 fn versions_do_not_repeat_when_an_epochs_number_does() {
     for seed in 0..10 {
         let mut world = World::new(seed, 3);

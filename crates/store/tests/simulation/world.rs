@@ -37,6 +37,8 @@ pub(crate) struct World {
     pub(crate) proof_odds: f64,
     /// The nonce of every epoch, and so the founding.
     nonce: u32,
+    /// Each forced epoch skips so many numbers, as if the recorders knew of many lost versions.
+    pub(crate) skipped_epochs: u32,
     /// If set, it gets a copy of each envelope that arrives.
     pub(crate) overheard: Option<Vec<Packet>>,
     /// The same for answers, with their tickets.
@@ -87,6 +89,7 @@ impl World {
             roster,
             proof_odds: 0.0,
             nonce,
+            skipped_epochs: 0,
             overheard: None,
             answers: None,
         };
@@ -130,6 +133,7 @@ impl World {
     pub(crate) fn force(&mut self, index: usize) {
         let latest = self.servers.iter().map(|server| server.epoch).max().unwrap();
         let (epoch, status) = (latest.next(self.nonce).unwrap(), self.status(index).unwrap());
+        let epoch = oncue_store::Epoch { number: epoch.number + self.skipped_epochs, ..epoch };
         let (recorded, wish) = self.servers[index].map;
         let map = (wish.map_or(recorded, |wish| status.roster.cancelling(wish, epoch)), None);
         let (clock, seen) = (self.clock(index), status.log_end());

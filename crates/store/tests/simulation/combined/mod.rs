@@ -55,7 +55,7 @@ impl Run {
         };
         (world.clients.writing, world.clients.reading) = (plan.has_appends, plan.has_appends);
         world.settle();
-        world.proof_odds = plan.proof_odds;
+        (world.proof_odds, world.skipped_epochs) = (plan.proof_odds, plan.skipped_epochs);
         world.servers.iter_mut().for_each(|it| it.flush_time = plan.flush_time);
         world.stewards = if plan.has_stewards { Steward::of_all_ages() } else { Vec::new() };
         let speeds = Speeds { entries_bytes_per_ms: 5_000, snapshot_bytes_per_ms: 500 };

@@ -52,6 +52,8 @@ pub(super) struct Plan {
     pub(super) copy_strike_odds: f64,
     /// Beside disks that are alike, most stamps wait.
     pub(super) flush_time: Option<Duration>,
+    /// As in the world.
+    pub(super) skipped_epochs: u32,
     /// As in the network.
     pub(super) distances: [Duration; 3],
 }
@@ -117,6 +119,7 @@ impl Plan {
                 .unwrap()
                 .map(Duration::from_secs),
             has_old_gateway: random.random_bool(0.3),
+            skipped_epochs: *[0, 0, 1, 40].choose(random).unwrap(),
         };
         // Drawn last, so that `plain` can take them out again.
         if plan.flush_time.is_some() && replicas > 1 {
@@ -128,6 +131,7 @@ impl Plan {
     /// Without read copies, steady disks, distances and format 14, which change a run's course.
     pub(super) fn plain(mut self) -> Self {
         (self.flush_time, self.read_copies, self.distances, self.bases_from) = Default::default();
+        self.skipped_epochs = 0;
         self.strikes.retain(|it| it.0 != Strike::UndoFlushes);
         self
     }
