@@ -56,6 +56,8 @@ pub(crate) struct Gateway {
     bases_from: Option<Time>,
     /// As of its last step.
     era: u64,
+    /// The positions of its reads and saved writes, each with when it came.
+    heard: Vec<(Time, u64)>,
 }
 
 impl Gateway {
@@ -84,6 +86,7 @@ impl Gateway {
             dates_from: Time::MAX,
             bases_from: None,
             era: 0,
+            heard: Vec::new(),
         }
     }
 
@@ -143,6 +146,11 @@ impl Gateway {
         });
     }
 
+    /// A position that it had heard of by then, or zero.
+    pub(crate) fn heard_by(&self, time: Time) -> u64 {
+        self.heard.iter().take_while(|it| it.0 <= time).map(|it| it.1).max().unwrap_or(0)
+    }
+
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
         self.era = era(world);
         let heard = if world.now < self.deaf_until { &[] } else { answers };
@@ -151,6 +159,7 @@ impl Gateway {
             // A gateway reads from each shard once a second.
             let view = world.servers.iter().find_map(|server| server.readable_view(world.now));
             view.iter().for_each(|view| self.writers.writer(0).hear_of(view.position()));
+            self.heard.extend(view.map(|view| (world.now, view.position())));
         }
         (0..=self.last_writer).for_each(|number| self.drive(number, world, heard));
     }
@@ -192,6 +201,7 @@ impl Gateway {
         self.seen = self.seen.map(|it| it.max(seen));
         for (tag, ending) in self.writers.take_ended(number, now).0 {
             assert!(self.sent[tag].end.replace((ending, now, seen)).is_none(), "it ended twice");
+            self.heard.extend(matches!(ending, Ending::Saved(_)).then_some((now, seen.position)));
             self.sent[tag].leads_ms[1] = lead_ms;
             self.sent[tag].eras[1] = self.era;
         }

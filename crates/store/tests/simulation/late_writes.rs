@@ -3,6 +3,7 @@
 //! No write may be dropped unless another has overtaken it, and none that is overtaken may land.
 //! That is the rule of dates, for clients other than gateways of format 14, which [`rivals`] has.
 
+pub(crate) mod failures;
 pub(crate) mod rivals;
 
 use std::collections::BTreeMap;

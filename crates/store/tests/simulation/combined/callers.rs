@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use oncue_store::{Change, Ending, PROMPT_TIME, RETRY_TIME, Retry, Seen, Time};
+use oncue_store::{Change, Ending, RETRY_TIME, Retry, Seen, Time};
 use rand::prelude::*;
 
 use super::hot::HotSession;
@@ -10,6 +10,7 @@ use super::plan::{Cache, Plan, UPGRADE_SPREAD};
 use super::strikes::Strike;
 use crate::expiry::Watch;
 use crate::gateway::Gateway;
+use crate::late_writes::failures::{self, LogTimes, Memory};
 use crate::volatile::Trial;
 use crate::world::World;
 use crate::{late_flushes, late_writes, versions};
@@ -20,6 +21,7 @@ pub(super) struct Callers {
     rivals: Vec<Gateway>,
     erased: BTreeSet<Vec<u8>>,
     watch: Watch,
+    log_times: LogTimes,
     hot: HotSession,
     are_writing: bool,
 }
@@ -44,6 +46,7 @@ impl Callers {
             hot: HotSession::new(gateway(1), plan.cache != Cache::Durable),
             erased: BTreeSet::new(),
             watch: Watch::default(),
+            log_times: LogTimes::default(),
             are_writing: true,
         }
     }
@@ -64,6 +67,7 @@ impl Callers {
         if world.now.as_millis().is_multiple_of(10) {
             self.write(world, plan);
             self.watch.check(world);
+            self.log_times.sample(world);
         }
         let gateways = self.gateways.iter_mut().chain(&mut self.rivals);
         gateways.for_each(|gateway| gateway.step(world, &answers));
@@ -75,28 +79,6 @@ impl Callers {
             late_writes::check_agreement(world, &self.rivals);
             self.check_rivals(world, plan);
         }
-    }
-
-    fn check_failed(&self, plan: &Plan) {
-        // A flush is everybody's rival, and a new epoch or format leaves no base from before it.
-        // A clock that jumps by hours makes a shard forget.
-        late_writes::rivals::check_failed(&self.rivals, |gateway, sent| {
-            let from = plan.bases_from.unwrap_or_default() + 2 * UPGRADE_SPREAD;
-            let saved_after = |from: Time| {
-                let later = gateway
-                    .sent
-                    .iter()
-                    .filter(|it| it.taken_at > from && it.eras[0] == sent.eras[1]);
-                let ends =
-                    later.filter_map(|it| it.end.filter(|end| matches!(end.0, Ending::Saved(_))));
-                ends.map(|(_, at, _)| at).min()
-            };
-            // A leader begins the memory at a beat, which may come after its first writes.
-            let heard_at = saved_after(from).and_then(|at| saved_after(at + 2 * PROMPT_TIME));
-            let may_lack_base =
-                plan.has(Strike::JumpClock) || heard_at.is_none_or(|at| at >= sent.at);
-            plan.cache == Cache::Flushed || sent.has_base && may_lack_base
-        });
     }
 
     fn check_rivals(&self, world: &World, plan: &Plan) {
@@ -194,7 +176,9 @@ impl Callers {
                 || may_doubt(change, ending)
                 || may_fail && plan.bases_from.is_some()
         });
-        self.check_failed(plan);
+        let from = plan.bases_from.unwrap_or_default() + 2 * UPGRADE_SPREAD;
+        let memory = Memory { from, is_small: false, times: &self.log_times };
+        failures::check(&self.rivals, &self.gateways, &memory);
         let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
     }

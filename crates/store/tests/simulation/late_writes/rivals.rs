@@ -1,6 +1,7 @@
 //! The rule of format 14: a gateway's late write undoes no rival's change, whatever any clock says,
 //! and fails for nothing else while its shard remembers.
 
+use super::failures::{LogTimes, Memory};
 use super::*;
 
 /// A write is prompt for 40 ms and a round trip of as much, and the simulation takes steps of 1 ms.
@@ -22,6 +23,7 @@ fn run(seed: u64) -> [u64; 3] {
     upgrade(&mut world, |_| true);
     // No write was sent before its gateway had first read.
     run_ms(&mut world, &mut gateways, 3_000);
+    let mut log_times = LogTimes::default();
     for step in 0..1_200 {
         if step < 700 {
             late_flushes::strike(&mut world, &mut faults, &mut gateways);
@@ -34,40 +36,16 @@ fn run(seed: u64) -> [u64; 3] {
             faults::heal(&mut world);
         }
         run_ms(&mut world, &mut gateways, 10);
+        log_times.sample(&world);
         if step % 10 == 0 {
             check_agreement(&world, &gateways);
             check(&world, &gateways, Time::ZERO, false);
         }
     }
     let [late, ..] = late_flushes::check_endings(&gateways, |_, it| it == Ending::Overtaken);
-    let failed = check_failed(&gateways, |_, _| is_forgetful);
+    let memory = Memory { from: Time::ZERO, is_small: is_forgetful, times: &log_times };
+    let failed = failures::check(&gateways, &[], &memory);
     [late, failed, check(&world, &gateways, Time::ZERO, false)]
-}
-
-/// Demands a rival for each write that has failed, unless its shard `may_lack` its base. Returns
-/// how many have.
-pub(crate) fn check_failed(
-    gateways: &[Gateway],
-    may_lack: impl Fn(&Gateway, &Sent) -> bool,
-) -> u64 {
-    let all = || gateways.iter().flat_map(|own| own.sent.iter().map(move |it| (own, it)));
-    let mut count = 0;
-    for (own, sent) in all() {
-        let Some((Ending::Overtaken, ended_at, _)) = sent.end else { continue };
-        let is_rival = |(other, it): (&Gateway, &Sent)| {
-            let follows = std::ptr::eq(own, other) && sent.at == sent.taken_at;
-            it.write.key == sent.write.key && may_have_run(it) && it.taken_at < ended_at && !follows
-        };
-        let story = || story(gateways.iter(), &sent.write.key);
-        assert!(
-            may_lack(own, sent) || all().any(is_rival),
-            "{:?} has no rival:{}",
-            sent.at,
-            story()
-        );
-        count += 1;
-    }
-    count
 }
 
 #[test]
