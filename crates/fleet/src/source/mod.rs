@@ -4,10 +4,12 @@
 mod etcd;
 mod file;
 mod follow;
+mod former;
 mod heirs;
 mod home;
 mod lineage;
 mod moving;
+mod pauses;
 mod reached;
 mod seals;
 #[cfg(test)]
@@ -27,6 +29,7 @@ use self::etcd::{Etcd, Stored};
 use self::file::MapFile;
 use self::home::Home;
 use self::lineage::{check_kin, count_relocations, describe_lag};
+use self::pauses::Pauses;
 use crate::hosts::{self, Hosts};
 use crate::{Error, invalid};
 
@@ -55,6 +58,8 @@ struct Inner {
     /// With a file, `latest` has these addresses. With etcd it stays as stored, and only those who
     /// follow get them.
     hosts: Mutex<Hosts>,
+    pauses: Pauses,
+    former: Mutex<former::Former>,
 }
 
 impl MapSource {
@@ -170,6 +175,8 @@ impl MapSource {
             lag: Mutex::default(),
             file_mark,
             hosts: Mutex::default(),
+            pauses: Pauses::default(),
+            former: Mutex::default(),
         })))
     }
 

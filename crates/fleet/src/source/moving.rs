@@ -8,6 +8,7 @@ use oncue_cache::{EtcdEntry, ShardMap};
 use super::MapSource;
 use super::etcd::{Etcd, Stored};
 use super::file::MapFile;
+use super::former::CARRIER;
 use super::home::{HOMES_MAX, home_of};
 use super::lineage::{
     check_current, check_follows, check_unedited, check_whole, with_later_wishes,
@@ -27,8 +28,6 @@ const STAYS_CLOSED: &str = "The former etcd stays closed, since the new one may 
     run this again. To give the move up, stop the new etcd for good, run `oncue cluster status` on \
     this file, delete the map's key in the former etcd, run `use-etcd` with that one, and restart \
     the nodes";
-/// Takes the place of a server's name, for the records that come from a former home.
-const CARRIER: &str = "use-etcd";
 
 /// A home that the map has left.
 struct Closed {
@@ -109,6 +108,7 @@ impl MapSource {
             Error::Etcd(text) if closed.is_some() => Error::Etcd(format!("{text}. {STAYS_CLOSED}")),
             error => error,
         })?;
+        source.0.former.lock().way = closed.and_then(|it| Some(it.old.etcd()?.way().clone()));
         source.rewrite_file(&stored).map(|()| source)
     }
 

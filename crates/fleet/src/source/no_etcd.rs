@@ -112,7 +112,11 @@ impl Etcd {
         match self.never {}
     }
 
-    pub(super) fn check_stamp(&self, _: impl FnOnce() -> Result<(), Error>) -> Result<i64, Error> {
+    pub(super) fn check_stamp(
+        &self,
+        _: impl FnOnce() -> Result<(), Error>,
+        _: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<i64, Error> {
         match self.never {}
     }
 

@@ -117,7 +117,7 @@ impl MapSource {
         // First, since a seal is mended only after the entries are stored.
         match self.describe_gap(&etcd)? {
             Some(advice) => Err(invalid(advice)),
-            None => etcd.all_reached(),
+            None => self.entries_of_all_homes(&etcd),
         }
     }
 

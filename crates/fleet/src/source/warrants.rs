@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 
 use oncue_cache::ShardMap;
 
-use super::MapSource;
 use super::etcd::Etcd;
+use super::{MapSource, pauses};
 use crate::Error;
 
 const PAUSE: Duration = Duration::from_millis(200);
 /// A third of what is left of a warrant when the next is asked for.
 const MEMBER_PATIENCE: Duration = Duration::from_millis(600);
+const NEW_TERM: &str = "etcd has restarted or held an election while this server was paused, and \
+    may be on an old copy of its folder";
 
 impl MapSource {
     /// Keeps calling `renew` with a way to read the map from etcd, which it should pass to
@@ -28,7 +30,13 @@ impl MapSource {
         if self.0.etcd.is_none() {
             return Ok(());
         }
-        let source = self.clone();
+        let (source, watcher) = (self.clone(), self.clone());
+        crate::spawn("map-pauses", move || {
+            loop {
+                watcher.0.pauses.tick();
+                sleep(pauses::TICK);
+            }
+        })?;
         crate::spawn("map-warrants", move || {
             let is_in_place = source.place_of(name);
             let last_took = Cell::default();
@@ -94,7 +102,13 @@ impl MapSource {
     /// Marks the map of a restored etcd as unchecked, like a refill. Returns the revision from
     /// which readings would show that.
     pub(super) fn notice_restore(&self, etcd: &Etcd) -> Result<i64, Error> {
-        etcd.check_stamp(|| {
+        let (pauses, _) = self.0.pauses.count();
+        let vouch = || match self.ask(etcd)?.map() {
+            _ if self.0.pauses.count().1 => Err(Error::Etcd(NEW_TERM.into())),
+            Some(map) if map.version < self.version() => Err(Error::Etcd("it is behind".into())),
+            _ => Ok(()),
+        };
+        let mark = || {
             let stored = self.ask(etcd)?;
             match stored.map().filter(|_| stored.moved_to().is_none()) {
                 Some(map) if !etcd.swap(&stored, map, true)? => {
@@ -102,7 +116,22 @@ impl MapSource {
                 }
                 _ => Ok(()),
             }
-        })
+        };
+        etcd.check_stamp(mark, vouch).inspect(|_| self.0.pauses.settle(pauses))
+    }
+
+    /// Takes a survey. If that `has_every_epoch`, this process has missed none in its pauses, and
+    /// may vouch for etcd again.
+    pub(crate) fn settle_pauses<T>(
+        &self,
+        survey: impl FnOnce() -> T,
+        has_every_epoch: impl FnOnce(&T) -> bool,
+    ) -> T {
+        let ((pauses, is_unsettled), survey) = (self.0.pauses.count(), survey());
+        if is_unsettled && has_every_epoch(&survey) {
+            self.0.pauses.settle(pauses);
+        }
+        survey
     }
 
     /// So that a restore is checked while the servers are up, and not once a pair needs etcd.

@@ -117,7 +117,12 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
             let (is_confirmed, map) = (source.is_confirmed(), source.latest());
             // A survey from before a refill could also be from before an epoch that it lacks.
             let follows_refill = source.unchecked_refill().is_some();
-            let survey = is_on_duty(&map, &name).then(|| Survey::take(&client, &map));
+            let survey = is_on_duty(&map, &name).then(|| {
+                source.settle_pauses(
+                    || Survey::take(&client, &map),
+                    |it| warrants::has_every_epoch(&map, it),
+                )
+            });
             survey.iter().for_each(|survey| survey.tell_stragglers(&client, &map));
             let interval = if is_moving(&map) { MOVING_INTERVAL } else { IDLE_INTERVAL };
             // Unconfirmed, it might fill an empty etcd with an old copy, and so vouch for that.

@@ -196,6 +196,7 @@ fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> 
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
+    source.remember_former_home(&Server::kept_map(&arguments.data_dir))?;
     let mut config = ServerConfig::new(ShardMap::clone(&source.latest()), name, arguments.data_dir);
     (config.background_cpus, config.memory_dir) = (background_cpus, arguments.memory_dir);
     config.map_hook = Some(source.hook());

@@ -103,6 +103,44 @@ fn a_pair_of_three_servers_needs_etcd_only_after_a_pause() {
     story.assert_all_are_read();
 }
 
+/// For all that the pair knows, etcd has started on a copy of its folder from before a `trust`.
+#[test]
+fn a_pair_that_slept_through_a_restart_of_etcd_takes_no_warrant_until_an_operator_has_spoken() {
+    let Some(mut story) = begin("3") else { return };
+    story.stop(2, SIGKILL);
+    story.save("k", "second");
+    story.signal_servers(&[0, 1], SIGSTOP);
+    story.kill_etcd();
+    let _etcd = story.start_first_etcd();
+    std::thread::sleep(WARRANT_WAIT);
+    story.signal_servers(&[0, 1], SIGCONT);
+    story.assert_pair_has_stopped();
+    story.await_page(0, "oncue cluster use-etcd");
+    let url = &story.cluster.nodes.etcd.as_ref().unwrap().url;
+    crate::support::printed(story.run(&format!("cluster use-etcd {url}")));
+    story.assert_all_are_read();
+}
+
+#[test]
+fn a_pair_that_saw_etcd_restart_takes_its_warrant_after_a_later_pause() {
+    let Some(mut story) = begin("3") else { return };
+    story.stop(2, SIGKILL);
+    let stamp = |story: &Story| story.etcdctl(&["get", "/oncue/map/data/stamp"]).stdout;
+    wait_until("etcd is stamped", || !stamp(&story).is_empty());
+    let term = |story: &Story| {
+        let stamp = String::from_utf8(stamp(story)).unwrap();
+        stamp.split(',').find(|it| it.contains("term")).map(String::from)
+    };
+    let before = term(&story);
+    story.kill_etcd();
+    let _etcd = story.start_first_etcd();
+    wait_until("its new term is stamped", || term(&story).is_some_and(|it| Some(it) != before));
+    story.signal_servers(&[0, 1], SIGSTOP);
+    std::thread::sleep(WARRANT_WAIT);
+    story.signal_servers(&[0, 1], SIGCONT);
+    story.save("k", "later");
+}
+
 #[test]
 fn trust_outwaits_the_warrants_of_a_pair_that_may_be_cut_off() {
     ["3", "4"].into_iter().for_each(trust_beside_a_stand_in);

@@ -268,7 +268,6 @@ fn a_silent_new_home_holds_up_no_record_in_the_old_one() {
 }
 
 #[test]
-#[ignore = "known bug: a-process-can-miss-a-move"]
 fn what_a_server_records_while_it_cannot_follow_a_move_is_not_lost() {
     static IS_REACHED: AtomicBool = AtomicBool::new(true);
     let Some((etcd, map)) = begin(3) else { return };

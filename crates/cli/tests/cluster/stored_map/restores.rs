@@ -1,7 +1,5 @@
 //! Which etcds give warrants once they are back.
 
-use std::fs;
-use std::process::Command;
 use std::sync::mpsc::{Receiver, sync_channel};
 
 use oncue_fleet::MapSource;
@@ -10,7 +8,6 @@ use oncue_testing::{Need, PYTHON, free_address, require, wait_until};
 
 use super::moves::begin;
 use crate::etcd::{restored_etcd, set_repair};
-use crate::support::printed;
 
 /// Whether each reading gives one, from when etcd answers.
 fn warrants(pair: &MapSource) -> Receiver<bool> {
@@ -65,20 +62,4 @@ fn an_etcd_that_hides_its_status_gives_no_warrant_and_the_operator_is_told() {
     let given = warrants(&lenient);
     wait_until("etcd itself gives one", || given.recv().unwrap());
     assert_eq!((lenient.withheld_warrants(), lenient.refused_compaction()), (None, None));
-}
-
-#[test]
-#[ignore = "known bug: a-restored-etcd-warrants-an-overruled-pair"]
-fn an_etcd_on_an_old_copy_of_its_folder_gives_no_warrant() {
-    let Some((mut etcd, map)) = begin(3) else { return };
-    let [folder, copy] = ["etcd", "copy"].map(|it| etcd.folder.path().join(it));
-    let pair = etcd.open(&map);
-    etcd.process.kill();
-    printed(Command::new("cp").arg("-a").args([&folder, &copy]).output().unwrap());
-    etcd.process.restart().unwrap();
-    wait_until("the map changes", || set_repair(&etcd.open(&map), 1).is_ok());
-    etcd.process.kill();
-    fs::remove_dir_all(&folder).and_then(|()| fs::rename(copy, folder)).unwrap();
-    etcd.process.restart().unwrap();
-    assert!(warrants(&pair).iter().take(5).all(|it| !it));
 }
