@@ -11,6 +11,7 @@ use oncue_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::server::panels::PanelsSeen;
 use crate::server::roll_call;
 use crate::server::tenure::Tenure;
 use crate::wire::{
@@ -430,7 +431,7 @@ pub(crate) struct Exchange {
 
 /// The answer to an [`Exchange`]. Its lists are by shard id. Add fields at the end, where an
 /// earlier release ignores them.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Exchanged {
     /// The records that are news to the caller.
     pub(crate) news: Vec<(u64, ShardRecord)>,
@@ -448,6 +449,33 @@ pub(crate) struct Exchanged {
     /// With a report, the panel that the maps in use and on disk both had before it was made.
     #[serde(default)]
     pub(crate) panel: Option<u64>,
+    /// For a roll call.
+    #[serde(default)]
+    pub(crate) panels: PanelsSeen,
+    /// It leaves out the shards that have used too few to matter.
+    #[serde(default)]
+    pub(crate) versions: Vec<(u64, VersionsUsed)>,
+}
+
+/// The highest version that a server knows a shard to have given a value, or zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionsUsed {
+    /// In the log of its own replica.
+    pub by_replica: u64,
+    /// In any log that it has recorded.
+    pub recorded: u64,
+}
+
+/// What a server of `cluster` knows of these shards' versions, by [shard
+/// id](crate::ShardMap::shard_id). It leaves out those that any new epoch would skip.
+pub async fn versions_used(
+    client: &Client,
+    (cluster, server): (&str, &ServerEntry),
+    shard_ids: &[u64],
+) -> Outcome<Vec<(u64, VersionsUsed)>> {
+    let shards = shard_ids.iter().map(|&id| (id, Latest::default().into())).collect();
+    let request = Exchange { shards, ..Exchange::default() };
+    exchange(client, cluster, server, &request).await.and_then(|it| Ok(it.versions))
 }
 
 /// [`compare`], with the entries that stewards record too.

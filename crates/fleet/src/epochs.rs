@@ -36,6 +36,7 @@ fn version_by_the_clock() -> u32 {
 }
 
 /// A replica whose log can be made the start of a new epoch, by [`begin`].
+#[derive(Clone)]
 pub struct Choice {
     /// The replica, as it was seen.
     pub replica: ReplicaStatus,
@@ -412,6 +413,8 @@ impl Choice {
 /// prefix of theirs is set aside, so **the writes that only those had are lost to the shard**.
 pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<(), Error> {
     let client = client.with_timeout(ORDER_TIME);
+    let choices = &mut choices.to_vec()[..];
+    crate::versions::skip_lost_versions(&client, &source.latest(), choices)?;
     choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
     // The pair's map may be from before a drain, and still have a quorum of recorders.

@@ -18,8 +18,8 @@ use crate::{Error, MapSource, call_all, invalid};
 const READING_TIME: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A server that is dead for good is not waited for, and should cost little.
-const CALL_TIME: Duration = Duration::from_millis(500);
-const TOLD_AT_ONCE: usize = 128;
+pub(crate) const CALL_TIME: Duration = Duration::from_millis(500);
+pub(crate) const TOLD_AT_ONCE: usize = 128;
 const WAITS_MAX: usize = 3;
 
 /// `map` names the new epochs of these shards. Their replicas that answer have been told to await

@@ -24,6 +24,7 @@ mod hosts;
 pub mod set_aside;
 mod source;
 pub mod steward;
+mod versions;
 
 pub use founding::{Founded, Terms, found};
 use futures_util::{StreamExt, stream};

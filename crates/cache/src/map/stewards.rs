@@ -93,6 +93,11 @@ impl ShardMap {
         self.unstamped_panel().map(|it| xxh3_64(&encode(&(it, self.addenda.panel_stamp))))
     }
 
+    /// Whether an edit has ever changed its panel.
+    pub(crate) fn has_panel_stamp(&self) -> bool {
+        self.addenda.panel_stamp.is_some()
+    }
+
     /// Draws a new stamp if the panel differs from that of the map `before`. Otherwise a recorder
     /// that returns would be believed for the time in which it was none. Every edit ends with this.
     pub fn stamp_panel(&mut self, before: &Self) {

@@ -138,12 +138,8 @@ mod tests {
             latest.roster.version += moves;
             let answer = Exchanged {
                 news: vec![(9, latest.into())],
-                report: None,
-                roll_call: None,
-                lost_records: Vec::new(),
                 unsure_of: Some(unsure_of.into()),
-                tenure: None,
-                panel: None,
+                ..Exchanged::default()
             };
             question.hear(9, 6, &answer);
             !question.awaited.contains(&6)

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use oncue::Failure;
-use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, Withheld};
+use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, UNRECORDED_VERSIONS, Withheld};
 
 use super::inbox::Input;
 use super::records::{Recollection, Records};
 use super::shared::Shared;
 use super::status;
-use crate::admin::{Exchange, Exchanged, ShardRecord, Vouched};
+use crate::admin::{Exchange, Exchanged, ShardRecord, VersionsUsed, Vouched};
 
 /// What a server that starts says of the shards that it holds.
 pub(super) fn own(shared: &Shared) -> Exchange {
@@ -32,7 +32,7 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let reached = check(shared, &shards, is_restored)?;
     // In this order, so that the news has every record that it is believed to have.
     let recalled = roll_call.as_ref().map(|_| recall(shared, shards.iter().map(|it| it.0)));
-    let Recollection { lost: lost_records, tenure, .. } = recalled.unwrap_or_default();
+    let Recollection { lost: lost_records, tenure, panels, .. } = recalled.unwrap_or_default();
     let records = shared.records.load();
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
         let latest = shared.slot(shared.find(shard_id)?).latest();
@@ -53,7 +53,18 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
         unsure_of: Some(unsure_of),
         tenure,
         panel,
+        panels,
+        versions: shards.iter().filter_map(|it| versions_used(shared, &records, it.0)).collect(),
     })
+}
+
+fn versions_used(shared: &Shared, records: &Records, id: u64) -> Option<(u64, VersionsUsed)> {
+    let slot = shared.slots.held(id).filter(|it| !it.is_volatile);
+    let by_replica = slot.and_then(|it| Some(it.status.load().as_ref()?.last_version));
+    let recorded = records.versions.get(&id).copied();
+    let used =
+        VersionsUsed { by_replica: by_replica.unwrap_or(0), recorded: recorded.unwrap_or(0) };
+    (by_replica.max(recorded)? > UNRECORDED_VERSIONS).then_some((id, used))
 }
 
 /// What this server tells a roll call of these shards.
@@ -62,7 +73,8 @@ pub(super) fn recall(
     shard_ids: impl Iterator<Item = u64> + Clone,
 ) -> Recollection {
     let has_lost = shared.has_lost_records.load(Ordering::Acquire);
-    shared.records.load().recall(shard_ids, has_lost, |id| is_member(shared, id))
+    let in_use = shared.roll_call.panel_in_use();
+    shared.records.load().recall(shard_ids, has_lost, in_use, |id| is_member(shared, id))
 }
 
 /// A newcomer becomes a member before the map says so.

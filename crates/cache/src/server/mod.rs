@@ -71,6 +71,7 @@ mod links;
 mod lookout;
 mod map_saver;
 mod outlets;
+pub(crate) mod panels;
 mod prefetch;
 mod pruner;
 mod pulses;

@@ -1,6 +1,7 @@
 //! A recorder's rounds: it shows each server the records of its shards, and records how far those
 //! have come since. A drained server shows what it has recorded once. On every other server the
-//! rounds only sleep, and nothing is saved but the epochs that an operator hands it.
+//! rounds only sleep, and nothing is saved but the panels that it sees and the epochs that an
+//! operator hands it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -86,12 +87,11 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             for until in [started_at, started_at + period * count / round.len() as u32] {
                 rest(shared, until);
                 while let Some(Some(outcome)) = block_on(poll_once(calls.next())) {
-                    let Some((server, asked, Exchanged { news, report, panel, .. })) = outcome
-                    else {
-                        continue;
-                    };
+                    let Some((server, asked, answer)) = outcome else { continue };
+                    let Exchanged { news, report, panel, versions, .. } = answer;
                     if let Some((receipt, logs)) = report {
                         records.take(server, receipt, &logs);
+                        records.take_versions(&versions);
                         let entries = logs.iter().map(|it| it.0).collect();
                         let report = Report { server, asked: &asked, news: &news, entries, panel };
                         records.tenure.iter_mut().for_each(|it| handovers.hear(it, &report));
@@ -141,6 +141,7 @@ fn follow_panel(
     records: &mut Records,
     handovers: &mut Handovers,
 ) {
+    records.panels.follow(map);
     Tenure::follow(&mut records.tenure, map.stamped_panel().filter(|_| !duty.is_empty()));
     handovers.follow(map, &shared.name, records.tenure.as_ref());
 }
@@ -225,11 +226,12 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
             end_loss();
             continue;
         }
-        let result =
-            disk.save_records(&records, &save.epochs).and_then(|bytes| match has_new_epochs {
-                true => disk.outdate_copies().map(|()| bytes),
-                false => Ok(bytes),
-            });
+        // A server's replicas move its proof on too.
+        let outdates = has_new_epochs || shared.held_slots().next().is_none();
+        let result = disk.save_records(&records, &save.epochs).and_then(|bytes| match outdates {
+            true => disk.outdate_copies().map(|()| bytes),
+            false => Ok(bytes),
+        });
         match result {
             Ok(bytes) => {
                 shared.vouching.lock().end_save(save);

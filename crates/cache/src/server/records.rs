@@ -2,13 +2,14 @@
 //!
 //! All of it is fact, so a record that is old can only fail to stop a replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oncue_store::{Checkpoint, Latest, ReportReceipt};
 use serde::{Deserialize, Serialize};
 
+use super::panels::{Panels, PanelsSeen};
 use super::tenure::Tenure;
-use crate::admin::ShardRecord;
+use crate::admin::{ShardRecord, VersionsUsed};
 
 /// One server's records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,9 +18,18 @@ pub struct Records {
     committed: BTreeMap<u64, Checkpoint>,
     /// By server id, the receipt of its last report.
     receipts: BTreeMap<u32, ReportReceipt>,
-    /// It is saved after the rest, where an earlier release ignores it.
+    /// These three are saved after the rest, where an earlier release ignores them.
     #[serde(skip)]
     pub tenure: Option<Tenure>,
+    /// Every server keeps these, whether or not it is a recorder.
+    #[serde(skip)]
+    pub panels: Panels,
+    /// By shard id, the highest version that any of its logs is known to have given a value.
+    #[serde(skip)]
+    pub(super) versions: BTreeMap<u64, u64>,
+    /// The ids of the shards whose records are from a disk that is known to have gone back.
+    #[serde(skip)]
+    outdated: BTreeSet<u64>,
 }
 
 /// What a server tells a roll call of its records of the caller's shards. The lists are of their
@@ -32,6 +42,8 @@ pub struct Recollection {
     pub kept: Vec<u64>,
     /// Its handovers.
     pub tenure: Option<Tenure>,
+    /// The panels that it has seen.
+    pub panels: PanelsSeen,
 }
 
 impl Records {
@@ -50,9 +62,15 @@ impl Records {
         }
     }
 
-    /// Whether it has a record of this shard.
+    /// Whether it has a record of this shard, and knows of no later one that it has lost.
     pub fn has(&self, shard_id: u64) -> bool {
-        self.committed.contains_key(&shard_id)
+        self.committed.contains_key(&shard_id) && !self.outdated.contains(&shard_id)
+    }
+
+    /// For those of an old copy of a disk. They still stop a log that lacks them, but vouch for
+    /// none until each has been made anew.
+    pub fn outdate(&mut self) {
+        (self.outdated, self.tenure) = (self.committed.keys().copied().collect(), None);
     }
 
     /// The receipt of a server's last report.
@@ -65,6 +83,7 @@ impl Records {
         &self,
         shard_ids: impl Iterator<Item = u64> + Clone,
         has_lost_some: bool,
+        panel_in_use: Option<(u64, u64)>,
         is_member: impl Fn(u64) -> bool,
     ) -> Recollection {
         let shown = shard_ids.clone().filter(|&id| self.has(id) && !is_member(id));
@@ -73,6 +92,7 @@ impl Records {
             lost: shard_ids.filter(|&id| has_lost_some && !self.has(id)).collect(),
             tenure: self.tenure.as_ref().map(|it| it.of(kept.iter().copied())),
             kept,
+            panels: self.panels.tell(panel_in_use),
         }
     }
 
@@ -83,6 +103,15 @@ impl Records {
         }
         for &(shard_id, reached) in logs {
             self.committed.entry(shard_id).or_insert(reached).advance(reached);
+            self.outdated.remove(&shard_id);
+        }
+    }
+
+    /// Takes what a server has said of the versions in its own replicas.
+    pub(super) fn take_versions(&mut self, versions: &[(u64, VersionsUsed)]) {
+        for &(shard_id, used) in versions.iter().filter(|it| it.1.by_replica > 0) {
+            let highest = self.versions.entry(shard_id).or_default();
+            *highest = used.by_replica.max(*highest);
         }
     }
 }

@@ -190,6 +190,13 @@ pub(super) fn explain_distance(shared: &Shared, matter: impl Fn(u32) -> bool) ->
 }
 
 fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
+    if let Some(server) = &*shared.roll_call.ahead.lock() {
+        return format!(
+            "{server} has a later map with other recorders, which may know of writes that the \
+             shard's disks lack; give this server that map, which is `last.toml` in the data folder \
+             of {server}"
+        );
+    }
     if let Some(recorders) = shared.roll_call.unrecorded.lock().get(&slot.id) {
         return format!(
             "the record of how far the shard had come is lost on {}, so its own disks could be old \
@@ -221,7 +228,9 @@ fn explain_lack_of_warrant(shared: &Shared, slot: &Slot, unheard: &str) -> Strin
     if !shared.map.load().has_recorder_quorum() {
         return format!(
             "it hears neither {unheard}, nor etcd or a recorder, which would know if the shard had \
-             gone on without it; bring one of those back"
+             gone on without it; bring one of those back. If etcd restarted while this server was \
+             paused, make sure that {unheard} was not trusted, and run `oncue cluster use-etcd` \
+             with the latest map"
         );
     }
     let refusals = shared.refusals.lock().get(&slot.id).cloned().unwrap_or_default();

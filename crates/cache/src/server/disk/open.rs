@@ -437,8 +437,11 @@ fn compare_with_records(
         )
     });
     let (count, proof) = (log.count(), proof.ok());
-    let has_lost =
-        findings.has_lost_writes(log.last_flush(), proof.as_ref().map_or(0, Proof::flushes));
+    let proved_flushes = proof.as_ref().map_or(0, Proof::flushes);
+    let has_lost = findings.has_lost_writes(log.last_flush(), proved_flushes);
+    if proved_flushes > count.flushes && log.identity().is_some() {
+        super::records::note_old(&config.data_dir)?;
+    }
     let is_proved = !has_lost && proof.as_ref().is_some_and(|proof| proof.covers(count));
     // A release that opens an earlier format would set the map back, and leave the second mark.
     if has_lost || !is_proved && log.format() < 13 {

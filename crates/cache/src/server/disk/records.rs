@@ -4,6 +4,7 @@
 //! There are two copies, and an empty file that says that both were lost at some time. The lack of
 //! a record then says nothing of a shard.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 use std::{fs, io};
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder;
 use super::open::Disk;
+use crate::server::panels::Panels;
 use crate::server::records::Records;
 use crate::server::tenure::Tenure;
 use crate::{Error, ShardMap};
@@ -22,6 +24,8 @@ use crate::{Error, ShardMap};
 /// writes only the first. The second has the name of its draft, so that such a write removes it.
 const COPIES: [&str; 2] = ["records", "records.new"];
 const LOST_FILE: &str = "records-lost";
+/// The copies are sound, but the folder is known to have gone back.
+const OLD_FILE: &str = "records-old";
 
 impl Disk {
     /// Also notes a loss, so it comes before the log is given its identity.
@@ -30,8 +34,11 @@ impl Disk {
         map: &ShardMap,
     ) -> Result<(Records, HandedEpochs), Error> {
         let paths = COPIES.map(|name| self.folder.join(name));
-        if let Some(records) = paths.iter().find_map(|path| parse(&fs::read(path).ok()?)) {
-            return Ok(records);
+        if let Some(mut loaded) = paths.iter().find_map(|path| parse(&fs::read(path).ok()?)) {
+            if may_exist(&self.folder.join(OLD_FILE)) {
+                loaded.0.outdate();
+            }
+            return Ok(loaded);
         }
         // Any map may be from before the founding, so only that says that a folder is empty because
         // the cluster is new. An earlier release left no records in the folders that it imported.
@@ -63,22 +70,26 @@ impl Disk {
     }
 
     pub(in crate::server) fn has_lost_records(&self) -> bool {
-        may_exist(&self.folder.join(LOST_FILE))
+        [LOST_FILE, OLD_FILE].iter().any(|name| may_exist(&self.folder.join(name)))
     }
 
     /// For when every lost record has been made anew, or there were none to lose.
     pub(in crate::server) fn forget_loss_of_records(&self) {
-        // If the file stays, the next start vouches for less than it could.
-        let _ = fs::remove_file(self.folder.join(LOST_FILE)).and_then(|()| self.lock.sync_all());
+        for name in [LOST_FILE, OLD_FILE] {
+            // If the file stays, the next start vouches for less than it could.
+            let _ = fs::remove_file(self.folder.join(name)).and_then(|()| self.lock.sync_all());
+        }
     }
+}
+
+/// Notes that the folder has had later records than it has now.
+pub(super) fn note_old(folder: &Path) -> io::Result<()> {
+    oncue_files::replace(&folder.join(OLD_FILE), |_| Ok(()))
 }
 
 pub(super) fn save(folder: &Path, records: &Records, epochs: &HandedEpochs) -> io::Result<usize> {
     let mut bytes = encode(records);
-    // Only a cluster of format 13 has either.
-    if !epochs.is_empty() || records.tenure.is_some() {
-        bytes.extend(encode(&(epochs, &records.tenure)));
-    }
+    bytes.extend(encode(&(epochs, &records.tenure, &records.panels, &records.versions)));
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     for name in COPIES {
         oncue_files::replace(&folder.join(name), |file| file.write_all(&bytes))?;
@@ -93,12 +104,19 @@ fn may_exist(path: &Path) -> bool {
 
 fn parse(bytes: &[u8]) -> Option<(Records, HandedEpochs)> {
     #[derive(Deserialize)]
-    struct Content(Records, #[serde(default)] HandedEpochs, #[serde(default)] Option<Tenure>);
+    struct Content(
+        Records,
+        #[serde(default)] HandedEpochs,
+        #[serde(default)] Option<Tenure>,
+        #[serde(default)] Panels,
+        #[serde(default)] BTreeMap<u64, u64>,
+    );
 
     let (content, &checksum) = bytes.split_last_chunk()?;
     let is_sound = xxh3_64(content) == u64::from_le_bytes(checksum);
-    let Content(mut records, epochs, tenure) = is_sound.then(|| decode_record(content).ok())??;
-    records.tenure = tenure;
+    let Content(mut records, epochs, tenure, panels, versions) =
+        is_sound.then(|| decode_record(content).ok())??;
+    (records.tenure, records.panels, records.versions) = (tenure, panels, versions);
     Some((records, epochs))
 }
 

@@ -136,7 +136,14 @@ impl Caller<'_> {
             (Arc::clone(&call.map), !call.is_by_copy && call.map.etcd.is_some());
         call.is_panel_saved = call.is_panel_saved || self.disk.saved_panel() == call.panel;
         let saved_panel = call.panel.filter(|_| call.is_panel_saved);
-        let examined = Examined { map, digest: call.digest, saved, saved_panel, is_from_etcd };
+        let examined = Examined {
+            map,
+            digest: call.digest,
+            saved,
+            panel: call.panel,
+            saved_panel,
+            is_from_etcd,
+        };
         self.shared.roll_call.examined.store(Some(Arc::new(examined)));
     }
 
@@ -147,6 +154,7 @@ impl Caller<'_> {
             let is_late = call.cleared != Cleared::default() && call.roll.is_all_in(&call.cleared);
             call.next_round_at = Instant::now() + if is_late { LATE_ROUND_PAUSE } else { pause };
             *self.shared.roll_call.silent.lock() = call.roll.awaited().cloned().collect();
+            *self.shared.roll_call.ahead.lock() = call.roll.ahead().cloned();
             *self.shared.roll_call.unrecorded.lock() = call.roll.unrecorded().collect();
             if call.roll.is_unanimous()
                 && let Err(error) = self.mark_complete(call)
@@ -214,10 +222,10 @@ impl Caller<'_> {
         for (server, answer) in answers {
             let taken = answer.filter(|it| exchange::take(self.shared, &it.news).is_ok());
             call.roll.hear(server, taken.as_ref().and_then(|it| Some(it.roll_call.as_ref()?.copy)));
-            if let Some(Exchanged { news, lost_records: lost, tenure, .. }) = taken {
-                let kept =
-                    news.iter().filter(|it| it.1.committed.is_some()).map(|it| it.0).collect();
-                call.roll.hear_of_records(server, Recollection { lost, kept, tenure });
+            if let Some(Exchanged { news, lost_records: lost, tenure, panels, .. }) = taken {
+                let shown = news.iter().filter(|it| it.1.committed.is_some()).map(|it| it.0);
+                let kept = shown.filter(|id| !lost.contains(id)).collect();
+                call.roll.hear_of_records(server, Recollection { lost, kept, tenure, panels });
             }
         }
         if is_large { LARGE_ROUND_PAUSE } else { Duration::ZERO }

@@ -12,7 +12,7 @@
 //! know of some writes, and needs one that has not lost its record. Where a warrant takes several,
 //! it may do without one less than that. Former recorders may know more still. So unless a present
 //! one has a [handover](super::tenure), it needs the own answer of every server that no operator
-//! has released. A start with a proof has lost no write, so it waits for none of these.
+//! has released. Nor may any server that answers [have later recorders](super::panels). A start with a proof has lost no write, so it waits for none of these.
 //!
 //! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
 //! `answering` the other end.
@@ -128,6 +128,8 @@ pub(super) struct RollCall {
     relay: Mutex<Relay>,
     /// The servers that are waited for, and have not answered.
     pub(super) silent: Mutex<Vec<String>>,
+    /// A server whose map is later, and has other recorders.
+    pub(super) ahead: Mutex<Option<String>>,
     /// By shard id, its recorders, if each has lost its record of it.
     pub(super) unrecorded: Mutex<BTreeMap<u64, Vec<String>>>,
 }
@@ -137,6 +139,7 @@ struct Examined {
     map: Arc<ShardMap>,
     digest: u64,
     saved: SavedMap,
+    panel: Option<u64>,
     /// That of the map, if the copy has it too.
     saved_panel: Option<u64>,
     /// etcd has confirmed the map to this process.
@@ -159,6 +162,11 @@ impl RollCall {
     /// cut.
     pub(super) fn saved_panel(&self, map: &Arc<ShardMap>) -> Option<u64> {
         self.examined.load().as_ref().filter(|it| Arc::ptr_eq(map, &it.map))?.saved_panel
+    }
+
+    /// The panel and the version of the map in use.
+    pub(super) fn panel_in_use(&self) -> Option<(u64, u64)> {
+        self.examined.load().as_ref().and_then(|it| Some((it.panel?, it.map.version)))
     }
 
     /// The digest of the map that this server would come back with from a power cut.

@@ -67,6 +67,9 @@ pub struct Roll {
     own_records: Recollection,
     has_recorder_quorum: bool,
     panel: Option<u64>,
+    version: u64,
+    /// Some server has seen that panel end.
+    is_set_back: bool,
     absences_max: usize,
     believes_rebooted: bool,
     /// Of the map in use, and of those before it that it is not behind.
@@ -150,9 +153,11 @@ impl Roll {
         self.stewards = map.stewards().into_iter().map(|it| map.servers[it].clone()).collect();
         self.recorders = recorders;
         (self.panel, self.absences_max) = (map.stamped_panel(), map.absences_max());
+        self.version = map.version;
         self.has_recorder_quorum = map.has_recorder_quorum();
         self.is_new = own.is_some_and(|own| is_new(&map.servers[own]));
         self.believes_rebooted = map.believes_rebooted_servers();
+        self.look_for_later_panels();
     }
 
     /// Whether a server's copy of the map can speak for the absent.
@@ -190,6 +195,7 @@ impl Roll {
                 || it.is_active() && falls_short
                 || needs_agreement && !agrees && !it.entry.is_released()
                 || (needs_all || it.is_recorder) && !has_spoken
+                || self.is_ahead(it)
         };
         let mut pending = Vec::from_iter(self.others.iter().filter(|(_, it)| is_pending(it)));
         // Each server begins at its own place, so that all do not call the same few at once.
@@ -210,11 +216,13 @@ impl Roll {
 
     /// Goes with each answer that is [heard](Self::hear).
     pub fn hear_of_records(&mut self, server: u32, records: Recollection) {
+        self.is_set_back |= records.panels.has_left(self.panel);
         self.others.entry(server).and_modify(|it| it.records = records);
     }
 
     /// Takes this server's own, since it does not call itself. A void record counts as lost.
     pub fn hear_of_own_records(&mut self, records: Recollection) {
+        self.is_set_back |= records.panels.has_left(self.panel);
         self.own_records = records;
     }
 
@@ -352,11 +360,27 @@ impl Roll {
         records.tenure.as_ref()?.roster_of(self.panel, shard.id)
     }
 
-    /// Whether no present recorder is known to stand in for the former ones.
+    /// Whether no present recorder is known to stand in for all others.
     fn lacks_handover(&self, shard: &Held) -> bool {
         let own = self.is_recorder_of(shard).then_some(&self.own_records);
         let mut records = self.recorders_of(shard).map(|it| &it.records).chain(own);
-        !shard.is_volatile && records.all(|it| self.handover(it, shard).is_none())
+        !shard.is_volatile
+            && (self.is_set_back || records.all(|it| self.handover(it, shard).is_none()))
+    }
+
+    /// A handover stands in only for earlier recorders, and this map's have had successors.
+    fn look_for_later_panels(&mut self) {
+        let mut all = self.others.values().map(|it| &it.records).chain([&self.own_records]);
+        self.is_set_back = all.any(|it| it.panels.has_left(self.panel));
+    }
+
+    fn is_ahead(&self, other: &Other) -> bool {
+        !other.entry.is_released() && other.records.panels.is_ahead_of(self.panel, self.version)
+    }
+
+    /// The name of a server whose map is later, and has recorders that this one's may not even list.
+    pub(super) fn ahead(&self) -> Option<&String> {
+        self.others.values().find(|it| self.is_ahead(it)).map(|it| &it.entry.name)
     }
 
     /// Whether some shard still lacks a handover, now that all its recorders have been called.
@@ -381,9 +405,10 @@ impl Roll {
 
     /// Those of the `cleared` shards that may hold a recovery election.
     pub fn recoverable(&self, cleared: Cleared) -> Cleared {
-        let is_any_owed = self.is_any_record_owed();
-        let waits =
-            |it: &&Held| self.awaits_recorders(it) || is_any_owed && self.lacks_handover(it);
+        let (is_any_owed, is_behind) = (self.is_any_record_owed(), self.ahead().is_some());
+        let waits = |it: &&Held| {
+            is_behind || self.awaits_recorders(it) || is_any_owed && self.lacks_handover(it)
+        };
         let unheard = self.held.iter().filter(waits);
         let mut waiting = BTreeSet::from_iter(self.unrecorded().map(|it| it.0));
         waiting.extend(unheard.filter(|it| !it.is_volatile).map(|it| it.id));

@@ -7,6 +7,7 @@ use super::relay::{Relay, Ticket};
 use super::roll::Roll;
 use super::{Cleared, Completeness, CopyStatus};
 use crate::admin::ShardRecord;
+use crate::server::panels::Panels;
 use crate::server::records::Recollection;
 use crate::server::tenure::{Handovers, Report, Tenure};
 use crate::{MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
@@ -413,4 +414,41 @@ fn a_relay_passes_on_only_a_round_that_began_after_it_was_asked_and_each_once() 
     let round = restarted.begin_round().unwrap();
     restarted.end_round(round, Vec::new());
     assert!(ask(&mut restarted, &mut late));
+}
+
+/// Of seven servers, s6 is silent, and s5 has a handover. s3 has had these changes to the map.
+fn start_beside(changes: &[fn(&mut ShardMap)]) -> Start {
+    let mut start = Start::new(7);
+    let (mut map, mut panels) = (start.map.clone(), Panels::default());
+    panels.follow(&map);
+    for change in changes {
+        let before = map.clone();
+        change(&mut map);
+        map.stamp_panel(&before);
+        map.version += 1;
+        panels.follow(&map);
+    }
+    start.call(1..6, Some(true));
+    start.call(6..7, None);
+    start.hand_over();
+    let panels = panels.tell(map.stamped_panel().map(|it| (it, map.version)));
+    start.roll.hear_of_records(start.ids(3..4)[0], Recollection { panels, ..<_>::default() });
+    start
+}
+
+#[test]
+fn no_recovery_begins_by_a_map_whose_recorders_have_changed_since() {
+    assert!(start_beside(&[|map| map.repair_after_seconds = Some(1)]).clears(0));
+    let mut start = start_beside(&[|map| map.servers[4].state = ServerState::Draining]);
+    start.call(6..7, Some(true));
+    assert!(!start.clears(0) && start.roll.ahead().is_some_and(|it| it == "s3"));
+}
+
+#[test]
+fn a_map_that_has_overtaken_later_recorders_waits_for_every_server() {
+    let mut start = start_beside(&[|map| map.servers[4].state = ServerState::Draining]);
+    start.edit(|map| map.version += 2);
+    assert!(!start.clears(0) && start.roll.awaited().eq(["s6"]));
+    start.call(6..7, Some(true));
+    assert!(start.clears(0));
 }

@@ -293,6 +293,81 @@ fn a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer() {
     }
 }
 
+/// The third dies after the move, so no seal is broken.
+#[test]
+fn what_a_pair_has_recorded_in_the_etcd_that_the_map_has_left_stops_its_old_disks() {
+    let Some(new) = SecureEtcd::start() else { return };
+    let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
+    story.move_behind_login(&new, false);
+    story.stop(2, SIGKILL);
+    story.copy_pair();
+    let mut seen = BTreeSet::new();
+    wait_until("the closed etcd has had several records", || {
+        story.save("k", "second");
+        seen.insert(story.etcdctl(&["get", "--prefix", "/oncue/map/data/reached/"]).stdout);
+        seen.len() > 3
+    });
+    (0..2).for_each(|server| story.stop(server, SIGKILL));
+    fs::copy(new.path("map.toml"), &story.cluster.map).unwrap();
+    cut_power(&mut story, [Old, Old, Kept]);
+    story.await_page(0, BEHIND);
+    story.kill_etcd();
+    cut_power(&mut story, [Old, Old, Kept]);
+    story.await_page(0, BEHIND);
+    story.assert_stands_still();
+}
+
+/// The recorder's machine has not rebooted, so its proof shows that its folder has gone back.
+#[test]
+fn a_recorder_that_knows_its_disk_to_be_old_vouches_for_no_old_pair() {
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    wait_until("its map is complete", || story.disk(3).path().join("complete").exists());
+    story.stop(2, SIGKILL);
+    story.save_until_recorded_by(3, "first");
+    story.copy_pair();
+    story.freeze_and_copy(3);
+    signal(story.pids[3].unwrap(), SIGCONT);
+    story.save_until_recorded_by(3, "second");
+    story.save_until_recorded_by(3, "second");
+    (0..4).for_each(|server| story.stop(server, SIGKILL));
+    story.restart(3, Old);
+    (0..3).for_each(|server| story.reboot(server, if server < 2 { Old } else { Kept }));
+    story.await_page(0, "is lost on s3");
+    story.assert_stands_still();
+}
+
+/// The trusted disk is from before versions that no epoch's usual skip would clear.
+#[test]
+fn a_forced_recovery_gives_no_version_that_a_recorder_has_seen() {
+    let version = |story: &mut Story| {
+        story.save("k", "any");
+        let mut lines = Vec::new();
+        wait_until("it is read", || {
+            lines = story.cluster.connect(0).until_no_op("gets k0\r\n");
+            lines.len() == 3
+        });
+        lines[0].rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    story.stop(2, SIGKILL);
+    story.disk(2).keep_copy().unwrap();
+    story.restart(2, Kept);
+    while version(&mut story) < (1 << 26) + (1 << 24) {
+        let status = story.status();
+        if let Some(leader) = (0..3).find(|it| status.contains(&format!("on s{it}: leader"))) {
+            story.stop(leader, SIGTERM);
+            story.restart(leader, Kept);
+            story.await_ready(leader);
+        }
+    }
+    story.save_until_recorded_by(3, "second");
+    let lost = version(&mut story);
+    (0..4).for_each(|server| story.stop(server, SIGKILL));
+    cut_power(&mut story, [Empty, Empty, Old]);
+    story.trust_one_of(&[2]);
+    assert!(version(&mut story) > lost);
+}
+
 /// No server has followed the move, and none can say so afterwards.
 #[test]
 fn three_servers_that_stop_for_the_login_of_a_new_etcd_need_no_operator() {

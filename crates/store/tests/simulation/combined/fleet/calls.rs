@@ -74,14 +74,15 @@ impl Fleet {
 
     fn read_map(&mut self, index: usize, shard: &mut Shard) {
         let machine = &mut self.machines[index];
+        let home = &Rc::clone(machine.own_file.as_ref().unwrap_or(&self.home));
         if !machine.lags
             && machine.is_cut_off == self.is_home_cut_off
-            && machine.read_map(&self.home, shard.now)
+            && machine.read_map(home, shard.now)
             && let Some(server) = machine.replica.map(|it| &mut shard.servers[it])
         {
-            server.need_warrants(self.home.map.warrant_need());
-            if self.home.shard.0.version >= server.map.0.version {
-                server.take_map(self.home.shard);
+            server.need_warrants(home.map.warrant_need());
+            if home.shard.0.version >= server.map.0.version {
+                server.take_map(home.shard);
             }
         }
     }

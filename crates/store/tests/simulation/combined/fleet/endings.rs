@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use oncue_cache::ServerState;
+use oncue_cache::rules::CALLS_MAX;
+use oncue_cache::{ServerState, ShardMap};
 use oncue_fleet::epochs;
 use oncue_store::{Latest, NewEpoch, WARRANT_WAIT};
 use rand::prelude::*;
 
 use super::calls::{Fleet, Shard};
-use super::machine::{Folder, Machine};
+use super::machine::{Folder, Machine, Version};
 use super::operator::Operator;
 use super::with_fleet;
 use crate::world::World;
@@ -96,6 +97,13 @@ impl<'a> Ending<'a> {
     pub(super) fn put_old_disks_back(mut self) -> bool {
         let Self { third, pair, .. } = self;
         self.world.clients.writing = true;
+        let first = Rc::clone(&self.fleet().home);
+        let first_folders =
+            Vec::from_iter(self.fleet().machines.iter().map(|it| it.folder.clone()));
+        let sets_back = self.random.random_bool(0.4);
+        if sets_back {
+            self.change_recorders_unseen();
+        }
         self.split();
         let copies = pair.map(|it| self.world.servers[it].disk.clone());
         let logs = [third, pair[0], pair[1]].map(|it| self.world.status(it).unwrap().last_index);
@@ -116,6 +124,9 @@ impl<'a> Ending<'a> {
         pair.into_iter().zip(copies).for_each(|(it, copy)| self.world.swap_disk(it, copy));
         let is_power_cut = self.random.random_bool(0.3);
         self.outsiders().filter(|it| knows(it) || is_power_cut).for_each(Machine::power_off);
+        if sets_back && !self.set_map_back(first, first_folders, knows) {
+            return false;
+        }
         let fleet = self.world.fleet.as_mut().unwrap();
         let is_witness = |it: &Machine| {
             knows(it)
@@ -148,6 +159,60 @@ impl<'a> Ending<'a> {
             );
         }
         true
+    }
+
+    /// A recorder goes down with its handover, and the others change.
+    fn change_recorders_unseen(&mut self) {
+        let (fleet, random) = (self.world.fleet.as_mut().unwrap(), &mut *self.random);
+        let records =
+            |it: &&mut Machine| it.replica.is_none() && fleet.home.charges(&it.entry.name);
+        let down = fleet.machines.iter_mut().filter(records).choose(random).map(|it| {
+            it.power_off();
+            it.id
+        });
+        self.run_ms(1_500, 0.5, |it| it.replica.is_none() && Some(it.id) != down);
+    }
+
+    /// The shard's machines get their `first` map and `folders` again, from files of their own or
+    /// since that map has overtaken the later ones. Returns whether any machine can tell.
+    fn set_map_back(
+        &mut self,
+        first: Rc<Version>,
+        folders: Vec<Folder>,
+        knows: impl Fn(&Machine) -> bool,
+    ) -> bool {
+        let (fleet, overtakes) = (self.world.fleet.as_mut().unwrap(), self.random.random_bool(0.5));
+        let is_unreleased = |version: &Version, it: &Machine| {
+            version.entry(&it.entry.name).is_some_and(|it| !it.is_released())
+        };
+        // In a large fleet, a steward speaks for the others.
+        let is_called =
+            |it: &Machine| first.charges(&it.entry.name) || first.map.servers.len() <= CALLS_MAX;
+        let can_tell = |it: &Machine| {
+            let has_seen_both = folders[..].iter().zip(&fleet.machines).any(|(folder, own)| {
+                own.id == it.id
+                    && folder.version.panel == first.panel
+                    && it.folder.version.panel != first.panel
+            });
+            it.replica.is_none()
+                && !knows(it)
+                && is_unreleased(&first, it)
+                && is_called(it)
+                && (has_seen_both || !overtakes)
+        };
+        let is_fair = first.panel.is_some()
+            && first.panel != fleet.home.panel
+            && fleet.machines.iter().any(can_tell);
+        if overtakes {
+            let map = ShardMap { version: fleet.home.map.version + 1, ..first.map.clone() };
+            fleet.home = Version::new(map, first.shard);
+        }
+        let members = fleet.machines.iter_mut().zip(folders).filter(|it| it.0.replica.is_some());
+        for (machine, folder) in members {
+            (machine.process, machine.folder) = (None, folder);
+            machine.own_file = (!overtakes).then(|| Rc::clone(&first));
+        }
+        is_fair
     }
 
     /// An operator trusts the third, beside stand-ins for the pair, which runs on. Returns whether

@@ -94,6 +94,8 @@ pub(super) struct Machine {
     pub(super) is_disk_full: bool,
     /// It reads no new map.
     pub(super) lags: bool,
+    /// An old copy of the map, which it takes for the latest.
+    pub(super) own_file: Option<Rc<Version>>,
     /// Machines reach only those on their side of a partition.
     pub(super) is_cut_off: bool,
 }
@@ -101,8 +103,8 @@ pub(super) struct Machine {
 impl Machine {
     pub(super) fn new(entry: ServerEntry, version: Rc<Version>) -> Self {
         let (id, folder) = (entry.id(), Folder::empty(version));
-        let (process, replica, life, is_disk_full, lags, is_cut_off) = Default::default();
-        Self { entry, id, folder, process, replica, life, is_disk_full, lags, is_cut_off }
+        let (process, replica, life, is_disk_full, lags, own_file, is_cut_off) = Default::default();
+        Self { entry, id, folder, process, replica, life, is_disk_full, lags, own_file, is_cut_off }
     }
 
     pub(super) fn start(&mut self, now: Time) {
@@ -145,6 +147,7 @@ impl Machine {
     fn follow(&mut self, version: Rc<Version>) {
         let (name, process) = (&self.entry.name, self.process.as_mut().unwrap());
         process.roll.follow(name, &version.map, version.digest);
+        process.records.panels.follow(&version.map);
         Tenure::follow(
             &mut process.records.tenure,
             version.panel.filter(|_| version.charges(name)),
@@ -176,7 +179,10 @@ impl Machine {
 
     pub(super) fn recall(&self, is_member: bool) -> Recollection {
         let Process { version, records, .. } = self.process.as_ref().unwrap();
-        records.recall([version.shard_id].into_iter(), self.folder.has_lost_records, |_| is_member)
+        let in_use = version.panel.map(|it| (it, version.map.version));
+        records.recall([version.shard_id].into_iter(), self.folder.has_lost_records, in_use, |_| {
+            is_member
+        })
     }
 
     /// `known` is all that it knows of the shard.

@@ -60,6 +60,7 @@ impl Fleet {
         let is_made = map.check().is_ok() && map != self.home.map;
         if is_made {
             map.stamp_panel(&self.home.map);
+            map.version += 1;
             self.home = Version::new(map, self.home.shard);
         }
         is_made
@@ -75,6 +76,7 @@ impl Fleet {
         map.record(0, 0, self.translate(shard.0));
         map.caches[0].epochs = vec![epoch].into();
         map.stamp_panel(&self.home.map);
+        map.version += 1;
         self.home = Version::new(map, shard);
         for machine in &mut self.machines {
             machine.replica.take_if(|&mut it| shard.0.rules_out(world.servers[it].member));
