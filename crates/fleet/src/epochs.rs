@@ -414,7 +414,7 @@ impl Choice {
 pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<(), Error> {
     let client = client.with_timeout(ORDER_TIME);
     let choices = &mut choices.to_vec()[..];
-    crate::versions::skip_lost_versions(&client, &source.latest(), choices)?;
+    crate::versions::skip_lost_versions(source, &client, choices)?;
     choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
     // The pair's map may be from before a drain, and still have a quorum of recorders.

@@ -1,30 +1,34 @@
 //! Keeping a forced epoch from giving out the versions of the writes that it gives up.
 //!
-//! The chosen log does not know how far the lost one came, but recorders and other replicas do.
+//! The chosen log does not know how far the lost one came, but recorders, etcd and replicas do.
 //! A log skips versions for each number by which its epoch rises, so the new one skips numbers.
 
 use std::collections::BTreeMap;
 
 use futures_lite::future::block_on;
 use oncue::Client;
+use oncue_cache::ServerEntry;
 use oncue_cache::admin::{self, VersionsUsed};
-use oncue_cache::{ServerEntry, ShardMap};
 
 use crate::epochs::Choice;
 use crate::fencing::{CALL_TIME, TOLD_AT_ONCE};
-use crate::{Error, call_all, invalid};
+use crate::{Error, MapSource, call_all, invalid};
 
 const ATTEMPTS: usize = 4;
 
 /// Raises each epoch past the versions that any server knows its shard to have used. It fails if a
 /// server does not say, although it had to answer for the choice to be made.
 pub(crate) fn skip_lost_versions(
+    source: &MapSource,
     client: &Client,
-    map: &ShardMap,
     choices: &mut [Choice],
 ) -> Result<(), Error> {
     let lossy = choices.iter_mut().filter(|it| it.is_lossy && !it.replica.is_volatile);
     let mut lossy = BTreeMap::from_iter(lossy.map(|it| (it.replica.shard_id, it)));
+    if lossy.is_empty() {
+        return Ok(());
+    }
+    let map = source.latest();
     let (client, ids) = (&client.with_timeout(CALL_TIME), &Vec::from_iter(lossy.keys().copied()));
     let ask = async |server: &ServerEntry| {
         let is_excused = |it: &&mut Choice| it.silent.contains(&server.name);
@@ -39,9 +43,9 @@ pub(crate) fn skip_lost_versions(
         let name = &server.name;
         Err(invalid(format!("{name} has stopped answering; nothing was changed, so try again")))
     };
-    let calls = map.servers.iter().filter(|_| !ids.is_empty()).map(ask).collect();
+    let calls = map.servers.iter().map(ask).collect();
     // By shard id, the highest of all, and that of the chosen replica.
-    let mut known = BTreeMap::<u64, (u64, u64)>::new();
+    let mut known = BTreeMap::from_iter(source.ceilings()?.into_iter().map(|it| (it.0, (it.1, 0))));
     for answer in block_on(call_all(calls, TOLD_AT_ONCE)) {
         let (server, answer) = answer?;
         for (id, VersionsUsed { by_replica, recorded }) in answer {

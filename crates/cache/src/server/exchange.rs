@@ -59,8 +59,7 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
 }
 
 fn versions_used(shared: &Shared, records: &Records, id: u64) -> Option<(u64, VersionsUsed)> {
-    let slot = shared.slots.held(id).filter(|it| !it.is_volatile);
-    let by_replica = slot.and_then(|it| Some(it.status.load().as_ref()?.last_version));
+    let by_replica = shared.slots.held(id).and_then(|slot| slot.last_version());
     let recorded = records.versions.get(&id).copied();
     let used =
         VersionsUsed { by_replica: by_replica.unwrap_or(0), recorded: recorded.unwrap_or(0) };

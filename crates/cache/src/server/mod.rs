@@ -487,6 +487,11 @@ impl Server {
         unwitnessed::entries(&self.shared)
     }
 
+    /// By shard id, the highest version that each of its durable replicas has given a value.
+    pub fn last_versions(&self) -> Vec<(u64, u64)> {
+        self.shared.held_slots().filter_map(|slot| Some((slot.id, slot.last_version()?))).collect()
+    }
+
     /// Whether it has replicas, and each answers reads. Otherwise it may lack
     /// [entries](Server::unwitnessed_entries) that it has once had.
     pub fn serves_every_shard(&self) -> bool {

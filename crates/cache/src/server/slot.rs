@@ -140,6 +140,11 @@ impl Slot {
         self.in_map.load().merge(self.status.load().as_ref().map(known).unwrap_or_default())
     }
 
+    /// The highest version that its replica has given a value, if that is durable.
+    pub(super) fn last_version(&self) -> Option<u64> {
+        self.status.load().as_ref().filter(|_| !self.is_volatile).map(|it| it.last_version)
+    }
+
     pub(super) fn roster(&self) -> Roster {
         self.latest().roster
     }

@@ -1,5 +1,6 @@
 //! Where the map lives.
 
+mod ceilings;
 #[cfg_attr(not(feature = "etcd"), path = "no_etcd.rs")]
 mod etcd;
 mod file;

@@ -100,6 +100,14 @@ impl Etcd {
         match self.never {}
     }
 
+    pub(super) fn raise_ceilings(&self, _: &str, _: &BTreeMap<u64, u64>) -> Result<(), Error> {
+        match self.never {}
+    }
+
+    pub(super) fn ceilings(&self) -> Result<BTreeMap<u64, u64>, Error> {
+        match self.never {}
+    }
+
     pub(super) fn seals(&self, _: &[String]) -> Result<BTreeMap<String, bool>, Error> {
         match self.never {}
     }

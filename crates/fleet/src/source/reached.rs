@@ -130,7 +130,7 @@ impl MapSource {
         etcd.is_full().then(|| advice.into()).into_iter().chain(gap).collect()
     }
 
-    fn recording_etcd(&self) -> Option<Arc<Etcd>> {
+    pub(super) fn recording_etcd(&self) -> Option<Arc<Etcd>> {
         self.etcd().filter(|_| self.latest().is_short_of_recorders())
     }
 }

@@ -158,12 +158,14 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
         }
         Ok(())
     })?;
-    let [reporter, sealer, checker, holder] = [(); 4].map(|()| running.clone());
+    let [reporter, sealer, checker, holder, counter] = [(); 5].map(|()| running.clone());
     let unwitnessed = move || reporter.wait().server.unwitnessed_entries();
     let serves = move || sealer.wait().server.serves_every_shard();
     started.source.keep_entries(started.name.clone(), unwitnessed, serves, move |kept| {
         checker.wait().server.hold_against(kept)
     })?;
+    let versions = move || counter.wait().server.last_versions();
+    started.source.keep_ceilings(started.name.clone(), versions)?;
     started.source.keep_warranting(started.name.clone(), move |read| {
         holder.wait().server.renew_warrants(read)
     })?;

@@ -337,8 +337,7 @@ fn a_recorder_that_knows_its_disk_to_be_old_vouches_for_no_old_pair() {
 }
 
 /// The trusted disk is from before versions that no epoch's usual skip would clear.
-#[test]
-fn a_forced_recovery_gives_no_version_that_a_recorder_has_seen() {
+fn lose_many_versions(mut story: Story, await_record: fn(&mut Story)) {
     let version = |story: &mut Story| {
         story.save("k", "any");
         let mut lines = Vec::new();
@@ -348,24 +347,37 @@ fn a_forced_recovery_gives_no_version_that_a_recorder_has_seen() {
         });
         lines[0].rsplit(' ').next().unwrap().parse::<u64>().unwrap()
     };
-    let mut story = Story::begin_with(&ONE_SHARD, "first");
     story.stop(2, SIGKILL);
     story.disk(2).keep_copy().unwrap();
     story.restart(2, Kept);
-    while version(&mut story) < (1 << 26) + (1 << 24) {
+    while version(&mut story) < (1 << 26) + (1 << 23) {
         let status = story.status();
         if let Some(leader) = (0..3).find(|it| status.contains(&format!("on s{it}: leader"))) {
-            story.stop(leader, SIGTERM);
             story.restart(leader, Kept);
             story.await_ready(leader);
         }
     }
-    story.save_until_recorded_by(3, "second");
+    await_record(&mut story);
     let lost = version(&mut story);
-    (0..4).for_each(|server| story.stop(server, SIGKILL));
     cut_power(&mut story, [Empty, Empty, Old]);
     story.trust_one_of(&[2]);
     assert!(version(&mut story) > lost);
+}
+
+#[test]
+fn a_forced_recovery_gives_no_version_that_a_recorder_has_seen() {
+    let story = Story::begin_with(&ONE_SHARD, "first");
+    lose_many_versions(story, |story| story.save_until_recorded_by(3, "second"));
+}
+
+#[test]
+fn among_three_servers_a_forced_recovery_gives_no_version_that_etcd_has_seen() {
+    if require(Need::Etcd) {
+        lose_many_versions(Story::begin_with(&["--shards", "1", "--etcd"], "first"), |story| {
+            let ceilings = || story.etcdctl(&["get", "--prefix", "/oncue/map/data/ceilings/"]);
+            wait_until("etcd has a ceiling", || !ceilings().stdout.is_empty());
+        });
+    }
 }
 
 /// No server has followed the move, and none can say so afterwards.

@@ -15,6 +15,10 @@ impl Keys {
         format!("{}/data/reached", self.head)
     }
 
+    pub(super) fn ceilings(&self) -> String {
+        format!("{}/data/ceilings", self.head)
+    }
+
     pub(super) fn stamp(&self) -> String {
         format!("{}/data/stamp", self.head)
     }

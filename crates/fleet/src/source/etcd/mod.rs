@@ -6,7 +6,8 @@
 //! KEY/data/changes/VERSION     the change from that version to the next
 //! KEY/data/snapshots/ID/PIECE  the whole map, as of some version
 //! KEY/data/reached/SERVER      no part of the map: how far the shards that it led have come
-//! KEY/data/replaced/HASH       nor is this: that one server was to replace another
+//! KEY/data/ceilings/SERVER     nor this: numbers that the versions in its replicas were below
+//! KEY/data/replaced/HASH       nor this: that one server was to replace another
 //! KEY/data/seals/FACT/SERVER   nor these: whether its key under `reached` lacks anything
 //! KEY/data/stamp               nor this: how far etcd's own log had come
 //! ```

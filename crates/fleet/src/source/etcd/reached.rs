@@ -49,6 +49,27 @@ impl Etcd {
         Ok(all.flat_map(|it| it.by_shard).collect())
     }
 
+    /// Raises the server's ceilings, by shard id, to these.
+    pub(in crate::source) fn raise_ceilings(
+        &self,
+        server: &str,
+        ceilings: &BTreeMap<u64, u64>,
+    ) -> Result<(), Error> {
+        let key = format!("{}/{server}", self.keys.ceilings());
+        let answer = self.transact(&Txn::new([], [Step::get(&key)]))?;
+        let stored = highest_ceilings(answer.into_reads().flatten());
+        let raised = highest(stored.clone(), ceilings.clone());
+        if raised != stored {
+            self.transact(&Txn::new([], [Step::put(&key, encode(&raised), None)]))?;
+        }
+        Ok(())
+    }
+
+    /// By shard id, the highest of any server.
+    pub(in crate::source) fn ceilings(&self) -> Result<BTreeMap<u64, u64>, Error> {
+        Ok(highest_ceilings(self.list(&self.keys.ceilings())?))
+    }
+
     /// For each of these servers that has a seal, whether it is intact.
     pub(in crate::source) fn seals(
         &self,
@@ -93,4 +114,16 @@ impl Etcd {
             listing => listing.map(|it| it.pairs),
         })
     }
+}
+
+fn highest_ceilings(pairs: impl IntoIterator<Item = KeyValue>) -> BTreeMap<u64, u64> {
+    pairs.into_iter().filter_map(|pair| decode(&pair.value).ok()).fold(BTreeMap::new(), highest)
+}
+
+fn highest(mut all: BTreeMap<u64, u64>, more: BTreeMap<u64, u64>) -> BTreeMap<u64, u64> {
+    for (shard_id, ceiling) in more {
+        let known = all.entry(shard_id).or_default();
+        *known = ceiling.max(*known);
+    }
+    all
 }
