@@ -30,7 +30,7 @@ A server gives its word on the panel only once its folder has that map too, sinc
 
 ## The search
 
-The combined search had no roll call, repair, edits or upgrade. `any_mix_in_a_changing_fleet` adds them round the same shard, faults and clients. It runs the product's `Roll`, `Records`, `Handovers`, `Vouching`, the controller's step, the operator's orders and `trust`'s choice. The threads and calls between those are played, as are the shards of a second cache. It does not play write-offs, etcd's checkpoints, a map that is set back, or older releases.
+The combined search had no roll call, repair, edits or upgrade. `any_mix_in_a_changing_fleet` adds them round the same shard, faults and clients. It runs the product's `Roll`, `Records`, `Handovers`, `Vouching`, the controller's step, the operator's orders and `trust`'s choice. The threads and calls between those are played, as are the shards of a second cache. It does not play write-offs, etcd or older releases.
 
 Each seed ends in one of three ways: old disks come back, a cut-off pair is overruled, or the power fails with every disk sound. Each part of the fix was then taken out by itself:
 
@@ -59,6 +59,6 @@ With the whole fix, 2 seeds of 2,000 failed, on [a new bug](bugs/a-replacement-r
 
 ## What is left
 
-- **A map that is set back** fits an old handover, so a later recorder that is absent is passed over. The later maps are refused or gone by then, so no server that answers has any sign of it.
-- **A recorder's own old disk** is not noticed. That includes a newcomer that goes back together with a stayer. Not to count a newcomer's record would stop [the sound shards that it was made to count for](bugs/a-newcomer-leaves-itself-out-of-the-recorders.md).
+- **A map that is set back** on every server that answers. [Any other now shows](bugs/a-set-back-map-fits-an-old-handover.md).
+- **A recorder that reboots on an old disk.** [One that only restarts now notices](bugs/a-recorders-old-disk-vouches-for-old-disks.md). That includes a newcomer that goes back together with a stayer. Not to count a newcomer's record would stop [the sound shards that it was made to count for](bugs/a-newcomer-leaves-itself-out-of-the-recorders.md).
 - A record still lags, also over the last 3 s of a former recorder's lease.

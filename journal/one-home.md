@@ -35,6 +35,6 @@ A steward's wait of 5 s before a refill now begins again after a round in which 
 - A process of `0be6ce6b` records in the old etcd until it restarts, refills without the mark, and drops the mark when it changes the map.
 - A process that has seen neither the move nor the new file can refill the old etcd, if that is emptied after it was closed. So can a backup of etcd open it again.
 - A recorder that has lost its disk counts as heard. The manual says to let etcd have the latest map before such a server starts.
-- A server [records nothing in a new etcd](bugs/a-process-can-miss-a-move.md) until it can log in there.
-- [A copy of etcd's folder](bugs/a-restored-etcd-warrants-an-overruled-pair.md) has no mark, so it gives warrants at once. A restored snapshot is noticed, and marked.
+- A server [records nothing in a new etcd](bugs/a-process-can-miss-a-move.md) until it can log in there. A later start reads the old one too.
+- [A copy of etcd's folder](bugs/a-restored-etcd-warrants-an-overruled-pair.md) has no mark, so it gives warrants once a server that was awake has stamped its term. A restored snapshot is noticed, and marked.
 - A move does not carry the notes of finished replacements.

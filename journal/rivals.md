@@ -76,3 +76,16 @@ A third model that wrote none of the code ran the cases of shut windows again, a
 
 - **A stall that no silence ends.** After a cut of 2 s, a `set` or `delete` that came 8 or 30 s later failed if another connection had just set its key. At 188 s, writes to new keys failed too. Untried: to ask the kernel whether the client has been heard to know of the open window.
 - **A write that gives way from its stall's start, at format 13.** Its connection's earlier write in the same stall is dated from when it was read, and so seems the later one. After a pause of 1 s, 50 of 50 keys kept their first value, in three rounds of four. To date both from the stall's start would let a confirmed write overtake too little, which had lost values in a roll. Untried: to apply that date only behind a full backlog.
+
+## The search's check of failures
+
+The combined search first took a change of any age for a rival. It excused every failure in a cache that is flushed, in a run with a jump of a clock, and for a while after any reboot. None of that is in the rule. It now keeps its own list of what each gateway has heard, and demands one of these:
+
+| the write may fail if | by the rule |
+|---|---|
+| Another connection's write changed its key after its base, or may have. | 3 and 4 |
+| A flush was saved after its base, or was due after it. | A flush changes every key. |
+| Its base is from before the shard's memory began, which includes an earlier epoch. | 3: nothing since is known. |
+| Log time has moved on by three minutes since its base, as after a jump of a clock. | 3: the shard has forgotten. |
+
+The base is taken as early as the gateway's thinning allows, and horizons are left out, so the check does not show that those spare all that they could. The product passed unchanged. With bases set back by 700 ms, 7 of the combined search's first 200 seeds fail, and about half of those of the search of rivals.

@@ -1,6 +1,6 @@
 # A lost version can come again by chance
 
-This is open. One part of it cannot be mended, and the other is a trade-off.
+It is fixed for a forced recovery wherever a recorder, etcd or a replica knows how far the lost log came. The rest is open, and cannot be mended.
 
 **How it showed.** Two logs begin from one state, and each stores one value. For one of the two million skips that the second's leader can draw, both values have the same version. A `cas` from the lost log then matches.
 
@@ -20,9 +20,9 @@ A rule that reads the wall clock can read the same twice, since a clock may be w
 
 memcached has the same with no copies: it counts from 1 again at each start.
 
-## After a forced recovery: a trade-off
+## After a forced recovery
 
-`trust` and `found --force` raise the epoch's number in the map, and each epoch skips 2²⁶ versions. So no version comes again unless the lost part had used more: 67 million writes, or 32 to 64 changes of leader in a young shard. The number is memory that the lost log cannot have had, so beyond that a server could do better. Every way that was found costs more than it saves. None was built.
+`trust` and `found --force` raise the epoch's number in the map, and each epoch skips 2²⁶ versions. So no version comes again unless the lost part had used more: 67 million writes, or 32 to 64 changes of leader in a young shard. The number is memory that the lost log cannot have had, so beyond that a server could do better. These ways cost more than they save, and were not built.
 
 | option | what it costs |
 |---|---|
@@ -32,12 +32,18 @@ memcached has the same with no copies: it counts from 1 again at each start.
 | A fixed number of lanes, used in turn | Exact only for as many epochs, and divides what 32 bits hold by that number. |
 | Give meta clients the low 32 bits of a wide version | They would meet a repeat after 2³² writes with no fault at all. Gateways of the last release would still hand out the whole. |
 | A leader uses no more than 2²⁶ beyond what all three replicas have | Writes stop while a replica is away for long, and an empty disk that is trusted still knows nothing. |
-| Recorders hold a ceiling, which leaders raise ahead of use, and `trust` begins above it | Exact while a quorum of recorders survives, at no cost in bits. It needs four servers and a new record, and is the one to try next. |
+| Recorders hold a ceiling, which leaders raise ahead of use | Exact. But writes would wait for a recorder, and stop without one. |
 
-Without such a record, no rule is both exact and keeps a log within 32 bits for over two billion writes. The trusted replica cannot tell a lost part that wrote nothing from one that wrote that many, and two such logs do not fit below 2³² together.
+**Fix.** Recorders keep each shard's highest version beside its checkpoint. With under six servers, etcd keeps it too, rounded up to a multiple of 2²⁴. The command asks those and every replica, and raises the epoch's *number* so far that the chosen log's usual skips end at least 2²⁵ above the highest. So no entry, order or snapshot has changed, and the map remembers the result. A replica of 0.2.0 skips as far.
 
-**Checked.** A model that wrote neither argument found the first to be a proof, and the second a trade-off, which so stays listed.
+The margin is for the record's lag of a few seconds. A lost log passes it only with 33 million writes, or 16 changes of leader at the very least, after its last record. A whole 2²⁶ was tried on paper first, but would have spent two numbers on every loss, and so 32 bits twice as fast. Numbers are skipped only up to 24,576, which is a loss of over a trillion writes, since later epochs are short.
+
+**Three servers with a map file have no such record.** Take a third replica that dies at noon, and a pair whose disks are destroyed a day later, having saved nothing in one history and two billion writes in the other. All that is left is the same in both. So there no rule is both exact and keeps a log within 32 bits, since two such logs do not fit below 2³² together.
+
+**Cost.** `trust` and `found --force` ask every server once more, and fail if one has fallen silent since their survey. A recorder's round has about 15 bytes more for each shard beyond 2²⁵ versions. Writes pay nothing. After a large loss, versions pass 32 bits as soon as the lost log's would have.
+
+**Checked.** A model that wrote neither argument found the first to be a proof, and the second a trade-off. That was before the fix.
 
 **The chance.** A stale `cas` matches at most once in 2¹⁶, and once in 2²¹ in a young shard. It takes a loss of saved writes first.
 
-**Tests.** `a_log_that_has_gone_back_takes_no_stale_cas_whatever_its_leader_draws` is expected to fail. `random_forced_recoveries_give_only_versions_above_those_that_they_give_up` searches what is exact, and the combined search checks that no two saved writes of a durable shard have one version.
+**Tests.** `a_log_that_has_gone_back_takes_no_stale_cas_whatever_its_leader_draws` is expected to fail. The fix has `a_forced_recovery_gives_no_version_that_a_recorder_has_seen`, `among_three_servers_a_forced_recovery_gives_no_version_that_etcd_has_seen` and `a_forced_epoch_begins_above_the_recorded_versions_of_many_lost_leaders`. Half of the combined search's seeds skip numbers. `random_forced_recoveries_give_only_versions_above_those_that_they_give_up` searches what is exact, and the combined search checks that no two saved writes of a durable shard have one version.
