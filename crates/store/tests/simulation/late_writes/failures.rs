@@ -15,14 +15,20 @@ pub(crate) struct LogTimes(BTreeMap<u64, u64>);
 impl LogTimes {
     pub(crate) fn sample(&mut self, world: &World) {
         for view in world.servers.iter().filter_map(|server| server.readable_view(world.now)) {
-            self.0.entry(view.position()).or_insert(view.log_time_ms(Time::ZERO));
+            let least_ms = self.0.entry(view.position()).or_insert(u64::MAX);
+            *least_ms = view.log_time_ms(Time::ZERO).min(*least_ms);
         }
     }
 
     /// The least and the most that it may have been at a position.
     fn around(&self, position: u64) -> (u64, u64) {
         let (before, after) = (self.0.range(..=position).last(), self.0.range(position..).next());
-        (before.map_or(0, |it| *it.1), after.or(before).map_or(0, |it| *it.1))
+        // A replica adds what its own clock says has passed, and a log's time never goes back.
+        let time_ms = |(&from, _): (&u64, _)| {
+            let is_in_log = |it: &(&u64, _)| Epoch::of_position(*it.0) == Epoch::of_position(from);
+            self.0.range(from..).take_while(is_in_log).map(|it| *it.1).min().unwrap()
+        };
+        (before.map_or(0, time_ms), after.or(before).map_or(0, time_ms))
     }
 }
 
