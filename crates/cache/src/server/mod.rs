@@ -71,6 +71,7 @@ mod links;
 mod lookout;
 mod map_saver;
 mod outlets;
+pub(crate) mod panels;
 mod prefetch;
 mod pruner;
 mod pulses;
@@ -484,6 +485,11 @@ impl Server {
     /// which is silent or does not save. It blocks for 200 ms to see that.
     pub fn unwitnessed_entries(&self) -> Vec<(u64, Checkpoint)> {
         unwitnessed::entries(&self.shared)
+    }
+
+    /// By shard id, the highest version that each of its durable replicas has given a value.
+    pub fn last_versions(&self) -> Vec<(u64, u64)> {
+        self.shared.held_slots().filter_map(|slot| Some((slot.id, slot.last_version()?))).collect()
     }
 
     /// Whether it has replicas, and each answers reads. Otherwise it may lack

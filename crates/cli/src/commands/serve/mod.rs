@@ -158,12 +158,14 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
         }
         Ok(())
     })?;
-    let [reporter, sealer, checker, holder] = [(); 4].map(|()| running.clone());
+    let [reporter, sealer, checker, holder, counter] = [(); 5].map(|()| running.clone());
     let unwitnessed = move || reporter.wait().server.unwitnessed_entries();
     let serves = move || sealer.wait().server.serves_every_shard();
     started.source.keep_entries(started.name.clone(), unwitnessed, serves, move |kept| {
         checker.wait().server.hold_against(kept)
     })?;
+    let versions = move || counter.wait().server.last_versions();
+    started.source.keep_ceilings(started.name.clone(), versions)?;
     started.source.keep_warranting(started.name.clone(), move |read| {
         holder.wait().server.renew_warrants(read)
     })?;
@@ -196,6 +198,7 @@ fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> 
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
+    source.remember_former_home(&Server::kept_map(&arguments.data_dir))?;
     let mut config = ServerConfig::new(ShardMap::clone(&source.latest()), name, arguments.data_dir);
     (config.background_cpus, config.memory_dir) = (background_cpus, arguments.memory_dir);
     config.map_hook = Some(source.hook());
