@@ -21,7 +21,6 @@ fn answered(copies: u8) -> f64 {
 }
 
 #[test]
-#[ignore = "known bug: copies-overload-small-servers"]
 fn read_copies_do_not_overload_small_servers_that_carry_the_load_without_them() {
     let [few, many] = [3, 16].map(answered);
     assert!(few > 0.99 && many > 0.99, "{few} with three copies, and {many} with 16");

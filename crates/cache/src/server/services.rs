@@ -109,7 +109,7 @@ pub(super) fn store_service(
         [(); 6].map(|()| Arc::clone(shared));
     let [for_scans, for_founder, for_slowness, for_inquiry] = [(); 4].map(|()| Arc::clone(shared));
     let [for_warrants, for_operator] = [(); 2].map(|()| Arc::clone(shared));
-    copies::handlers::add_to(Service::new(STORE_SERVICE), shared, client.workload())
+    copies::handlers::add_to(Service::new(STORE_SERVICE), shared, &client)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
             let link_id = link_id_of(&payload);

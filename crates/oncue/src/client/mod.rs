@@ -137,7 +137,8 @@ impl Client {
     }
 
     /// How many cores its host has, or zero if that is another process.
-    pub(crate) fn cores(&self) -> usize {
+    #[doc(hidden)]
+    pub fn cores(&self) -> usize {
         self.identity.link.cores()
     }
 

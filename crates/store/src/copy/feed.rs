@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use raft::eraftpb::Entry;
 
+use super::Ration;
 use super::fills::Fills;
 use super::messages::{FedEntry, Head, Pulled, Want};
 use crate::codec::encode_onto;
@@ -103,9 +104,11 @@ impl Tail {
 pub fn answer_pull(
     request: &[u8],
     feed_of: impl Fn(u64) -> Option<Arc<Feed>>,
+    ration: &Ration,
     now: Time,
 ) -> Result<(Vec<u8>, u64), Malformed> {
-    let (mut answer, mut room_bytes, mut fed) = (Vec::new(), ANSWER_BYTES, 0);
+    let mut room_bytes = ration.room_bytes(now).min(ANSWER_BYTES);
+    let (mut answer, mut fed, is_used_up) = (Vec::new(), 0, room_bytes == 0);
     let wants: Vec<Want> = decode(request)?;
     answer.extend(encode(&wants.len()));
     for Want { shard_id, after, hits } in wants {
@@ -117,13 +120,22 @@ pub fn answer_pull(
         let pulled = match &tail {
             None => Pulled::Refused,
             Some(Err(_)) => Pulled::Later,
-            Some(Ok(tail)) => tail.after(after, &mut room_bytes, now),
+            Some(Ok(tail)) => match tail.after(after, &mut room_bytes, now) {
+                // Its holder would take an answer that falls short for a full one, and ask at once.
+                Pulled::Entries(head, _)
+                    if is_used_up && after.is_some_and(|it| it < head.index) =>
+                {
+                    Pulled::Later
+                }
+                pulled => pulled,
+            },
         };
         if let Pulled::Entries(_, entries) = &pulled {
             fed += entries.len() as u64;
         }
         encode_onto(&pulled, &mut answer);
     }
+    ration.spend(if fed > 0 { answer.len() as u64 } else { 0 }, now);
     Ok((answer, fed))
 }
 

@@ -9,15 +9,19 @@ use crate::{SnapshotReader, Table, Time, decode};
 
 /// Between a call that has brought nothing and the next.
 const PAUSE: Duration = Duration::from_millis(10);
+/// More than the chunks that one part is cut from.
+const UNJOINED_BYTES_MAX: usize = 16 << 20;
 
 pub(super) struct Filling {
     pub(super) source: u32,
     pub(super) id: u64,
     parts: u64,
     reader: Option<(Origin, SnapshotReader)>,
+    /// The parts that wait for the end of their chunk.
+    unjoined: Vec<u8>,
     /// When it next asks, which is never while it waits for an answer.
     pub(super) asks_at: Time,
-    /// When it began, or last got a part.
+    /// When it began, last got a part, or last heard that the next is only put off.
     moved_at: Time,
 }
 
@@ -26,12 +30,20 @@ pub(super) struct Failed;
 
 impl Filling {
     pub(super) fn new(source: u32, id: u64, now: Time) -> Self {
-        Self { source, id, parts: 0, reader: None, asks_at: now, moved_at: now }
+        Self {
+            source,
+            id,
+            parts: 0,
+            reader: None,
+            unjoined: Vec::new(),
+            asks_at: now,
+            moved_at: now,
+        }
     }
 
     pub(super) fn ask(&mut self, shard_id: u64) -> WantPart {
         self.asks_at = Time::MAX;
-        WantPart { shard_id, fill_id: self.id, number: self.parts }
+        WantPart { shard_id, fill_id: self.id, number: self.parts, joins_parts: true }
     }
 
     /// Known from the first part on.
@@ -41,6 +53,7 @@ impl Filling {
 
     pub(super) fn memory_bytes(&self) -> u64 {
         self.reader.as_ref().map_or(0, |(_, reader)| reader.memory_bytes())
+            + self.unjoined.len() as u64
     }
 
     pub(super) fn into_table(self) -> Option<Table> {
@@ -53,12 +66,18 @@ impl Filling {
         answer: Option<&[u8]>,
         now: Time,
     ) -> Result<Option<State>, Failed> {
-        let (origin, chunks) = match answer.map_or(Ok(Part::Later), decode) {
-            Ok(Part::Chunks(origin, chunks)) => (origin, chunks),
+        let (origin, bytes, is_partial) = match answer.map_or(Ok(Part::Later), decode) {
+            Ok(Part::Chunks(origin, bytes)) => (origin, bytes, false),
+            Ok(Part::Partial(origin, bytes)) if self.unjoined.len() < UNJOINED_BYTES_MAX => {
+                (origin, bytes, true)
+            }
+            // A part that has come before shows that the voter has the rest, and is only busy.
+            Ok(Part::Later) if answer.is_some() && self.parts > 0 => {
+                (self.asks_at, self.moved_at) = (now, now);
+                return Ok(None);
+            }
             Ok(Part::Later) if now < self.moved_at + PATIENCE => {
-                // A part that has come before shows that the voter was only busy for a moment.
-                let is_brief = answer.is_some() && self.parts > 0;
-                self.asks_at = if is_brief { now } else { now + PAUSE };
+                self.asks_at = now + PAUSE;
                 return Ok(None);
             }
             _ => return Err(Failed),
@@ -69,6 +88,15 @@ impl Filling {
             return Err(Failed);
         }
         (self.parts, self.asks_at, self.moved_at) = (self.parts + 1, now, now);
-        Ok(reader.push(chunks).map_err(|_| Failed)?.map(|snapshot| snapshot.state))
+        let read = if is_partial {
+            self.unjoined.extend_from_slice(bytes);
+            Ok(None)
+        } else if self.unjoined.is_empty() {
+            reader.push(bytes)
+        } else {
+            self.unjoined.extend_from_slice(bytes);
+            reader.push(&std::mem::take(&mut self.unjoined))
+        };
+        Ok(read.map_err(|_| Failed)?.map(|snapshot| snapshot.state))
     }
 }

@@ -1,13 +1,14 @@
 //! The snapshots that a voter is sending to new copies, a part for each call.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use super::Feed;
 use super::messages::{Origin, Part, WantPart};
+use super::{Feed, Ration};
 use crate::history::Hashes;
 use crate::state::{CHUNK_BYTES, Chunks, State};
-use crate::{Epoch, Malformed, Snapshot, Table, Time, decode, encode};
+use crate::{Epoch, Malformed, Snapshot, Table, Time, decode_record, encode};
 
 /// Each keeps alive the values that are replaced while it lasts.
 const FILLS_MAX: usize = 4;
@@ -15,6 +16,9 @@ const FILLS_MAX: usize = 4;
 const CHUNKS_A_PART: usize = 2;
 /// The usual size of one.
 pub(super) const PART_BYTES: u64 = (CHUNKS_A_PART * CHUNK_BYTES) as u64;
+/// A chunk ends only after a whole value. Parts are cut at this, or a slow link could not bring
+/// several of them within a call's time.
+const PART_BYTES_MAX: usize = (CHUNKS_A_PART + 1) * CHUNK_BYTES;
 /// A fill is given up if its next part is not asked for in this time.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// The same once its last part has gone, which is only kept to be sent again.
@@ -35,9 +39,11 @@ struct Sending {
     chunks: std::iter::Peekable<Chunks>,
     /// So that whoever takes the last chunk does not free it.
     table: Table,
-    /// How many parts have been made, and the last.
+    /// How many parts have been made.
     parts: u64,
-    last_part: Vec<u8>,
+    /// The chunks that the last was cut from, and its place in them.
+    uncut: Vec<u8>,
+    last_part: Range<usize>,
 }
 
 impl Sending {
@@ -45,17 +51,33 @@ impl Sending {
         let origin = Origin { epoch, index: state.summary.index, seed: state.table.seed() };
         let snapshot = Snapshot { state: state.clone(), epoch, hashes: Hashes::new(), date: None };
         let (chunks, table) = (Chunks::new(snapshot).peekable(), state.table.clone());
-        Self { origin, chunks, table, parts: 0, last_part: Vec::new() }
+        Self { origin, chunks, table, parts: 0, uncut: Vec::new(), last_part: 0..0 }
     }
 
-    fn part(&mut self, number: u64) -> Part<'_> {
-        if number == self.parts && self.chunks.peek().is_some() {
-            self.last_part.clear();
-            self.chunks.by_ref().take(CHUNKS_A_PART).for_each(|it| self.last_part.extend(it));
+    fn is_partial(&self) -> bool {
+        self.last_part.end < self.uncut.len()
+    }
+
+    fn has_more(&mut self) -> bool {
+        self.is_partial() || self.chunks.peek().is_some()
+    }
+
+    fn part(&mut self, &WantPart { number, joins_parts, .. }: &WantPart) -> Part<'_> {
+        if number == self.parts && self.has_more() {
+            if !self.is_partial() {
+                self.uncut.clear();
+                self.chunks.by_ref().take(CHUNKS_A_PART).for_each(|it| self.uncut.extend(it));
+                self.last_part = 0..0;
+            }
+            let (start, end) = (self.last_part.end, self.uncut.len());
+            let is_cut = joins_parts && end - start > PART_BYTES_MAX;
+            self.last_part = start..if is_cut { start + PART_BYTES as usize } else { end };
             self.parts += 1;
         }
+        let bytes = &self.uncut[self.last_part.clone()];
         match self.parts.checked_sub(1) == Some(number) {
-            true => Part::Chunks(self.origin, &self.last_part),
+            true if self.is_partial() => Part::Partial(self.origin, bytes),
+            true => Part::Chunks(self.origin, bytes),
             false => Part::Refused,
         }
     }
@@ -85,7 +107,8 @@ impl Fills {
         Some((total_bytes(&fills), ended.and_then(|fill| Some(fill.sending?.table))))
     }
 
-    fn answer(&self, WantPart { fill_id: id, number, .. }: WantPart, now: Time) -> Vec<u8> {
+    fn answer(&self, want: &WantPart, ration: &Ration, now: Time) -> Vec<u8> {
+        let &WantPart { fill_id: id, number, .. } = want;
         let Ok(mut fills) = self.0.try_lock() else { return encode(&Part::Later) };
         let Some(fill) = fills.iter_mut().find(|fill| fill.id == id) else {
             if number == 0 && fills.len() < FILLS_MAX {
@@ -94,8 +117,12 @@ impl Fills {
             return encode(if number == 0 { &Part::Later } else { &Part::Refused });
         };
         let Some(sending) = &mut fill.sending else { return encode(&Part::Later) };
-        let answer = encode(&sending.part(number));
-        fill.ends_at = now + if sending.chunks.peek().is_some() { PATIENCE } else { LAST_PATIENCE };
+        let answer = encode(&match ration.has_room_for_fill(now) {
+            true => sending.part(want),
+            false => Part::Later,
+        });
+        ration.spend(answer.len() as u64, now);
+        fill.ends_at = now + if sending.has_more() { PATIENCE } else { LAST_PATIENCE };
         answer
     }
 }
@@ -104,11 +131,12 @@ impl Fills {
 pub fn answer_fill(
     request: &[u8],
     feed_of: impl FnOnce(u64) -> Option<Arc<Feed>>,
+    ration: &Ration,
     now: Time,
 ) -> Result<Vec<u8>, Malformed> {
-    let want: WantPart = decode(request)?;
+    let want: WantPart = decode_record(request)?;
     Ok(match feed_of(want.shard_id) {
-        Some(feed) => feed.fills.answer(want, now),
+        Some(feed) => feed.fills.answer(&want, ration, now),
         None => encode(&Part::Refused),
     })
 }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use super::Ask;
 use super::filling::Filling;
 use super::fills::PART_BYTES;
 use super::messages::Pulled;
 use super::read_copy::{CopyStatus, ReadCopy};
-use super::sources::{Source, Yield, interval_among, prefer_few};
+use super::sources::{Pace, Source, Yield, followers_first, prefer_few};
+use super::{Ask, Means};
 use crate::compactor::Compactor;
 use crate::wire::Known;
 use crate::{Table, Time, View, decode, encode};
@@ -42,7 +42,7 @@ pub trait Host {
 pub struct Wanted {
     /// Its shard.
     pub shard_id: u64,
-    /// The ids of the servers that have its voters.
+    /// The ids of the servers that have its voters, beginning with the one that usually leads.
     pub voters: Vec<u32>,
     /// What the map says of it. A voter that knows less, or otherwise, is not believed.
     pub known: Known,
@@ -79,12 +79,12 @@ enum Call {
 /// One server's read copies. Give it the answers that have come, and [advance](Self::advance) it.
 pub struct Holder {
     salt: u64,
-    fill_bytes_per_s: u64,
+    means: Means,
     /// By shard id.
     copies: BTreeMap<u64, ReadCopy>,
     /// By server id.
     sources: BTreeMap<u32, Source>,
-    pull_interval: Duration,
+    pace: Pace,
     /// By token.
     calls: BTreeMap<u64, Call>,
     last_token: u64,
@@ -96,16 +96,15 @@ pub struct Holder {
 }
 
 impl Holder {
-    /// `salt` must be random, and drawn anew at every start. All its fills together bring at most
-    /// `fill_bytes_per_s`.
-    pub fn new(salt: u64, fill_bytes_per_s: u64) -> Self {
+    /// `salt` must be random, and drawn anew at every start.
+    pub fn new(salt: u64, means: Means) -> Self {
         let (copies, sources, calls, compactor, counts) = Default::default();
         Self {
             salt,
-            fill_bytes_per_s: fill_bytes_per_s.max(1),
+            means,
             copies,
             sources,
-            pull_interval: interval_among(0),
+            pace: Pace { sources: 0, cores: means.cores },
             calls,
             last_token: 0,
             memory_limit_bytes: u64::MAX,
@@ -117,9 +116,9 @@ impl Holder {
 
     /// Holds these copies and no others. One that it has already keeps its keys.
     pub fn hold(&mut self, mut all: Vec<Wanted>, host: &mut impl Host, now: Time) {
-        prefer_few(all.iter_mut().map(|wanted| &mut wanted.voters).collect(), self.salt);
+        prefer_few(all.iter_mut().map(|it| followers_first(&mut it.voters)).collect(), self.salt);
         let preferred = BTreeSet::from_iter(all.iter().filter_map(|it| it.voters.first()));
-        self.pull_interval = interval_among(preferred.len());
+        self.pace.sources = preferred.len();
         let voters = BTreeSet::from_iter(all.iter().flat_map(|it| &it.voters).copied());
         self.sources.retain(|server, _| voters.contains(server));
         voters.into_iter().for_each(|server| _ = self.sources.entry(server).or_default());
@@ -166,9 +165,9 @@ impl Holder {
                             outcome.max(copy.hear((source, after, asked_at), pulled, host, now));
                     }
                 }
-                self.sources
-                    .entry(source)
-                    .and_modify(|source| source.note_end(outcome, self.pull_interval, now));
+                if let Some(source) = self.sources.get_mut(&source) {
+                    source.note_end(outcome, self.pace, now);
+                }
             }
             Some(Call::Fill { shard_id, fill_id }) => {
                 let bytes = answer.map_or(0, <[u8]>::len) as u64;
@@ -254,7 +253,7 @@ impl Holder {
     }
 
     fn pay_for(&mut self, bytes: u64, now: Time) {
-        let cost = Duration::from_nanos(bytes * 1_000_000_000 / self.fill_bytes_per_s);
+        let cost = self.means.time_for(bytes);
         self.fills_paid_at = self.fills_paid_at.max(now.saturating_sub(FILL_BURST)) + cost;
     }
 
@@ -294,7 +293,7 @@ impl Holder {
         for (server, mut copies) in lists {
             let source = self.sources.entry(server).or_default();
             if source.pull_at() <= now {
-                source.note_pull();
+                source.note_pull(now);
                 (self.last_token, self.counts.pulls) = (self.last_token + 1, self.counts.pulls + 1);
                 // An answer may be full before its last shards, so they take turns at being first.
                 let first = source.pulls() % copies.len().max(1);

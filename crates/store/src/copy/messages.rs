@@ -20,7 +20,7 @@ pub(super) struct Want {
 pub(super) enum Pulled<'a> {
     /// There is no voter here that answers reads.
     Refused,
-    /// Its feed was being added to.
+    /// Its feed was being added to, or its server's [`Ration`](super::Ration) is used up.
     Later,
     /// It no longer has the entry that follows the copy's.
     Trimmed(Head),
@@ -52,22 +52,28 @@ pub(super) struct Head {
     pub(super) is_volatile: bool,
 }
 
-/// Asks for a part of a snapshot. The last part may be asked for again.
+/// A record that asks for a part of a snapshot. The last part may be asked for again.
 #[derive(Serialize, Deserialize)]
 pub(super) struct WantPart {
     pub(super) shard_id: u64,
     pub(super) fill_id: u64,
     /// Counts from 0, which begins the fill.
     pub(super) number: u64,
+    /// It takes a [`Part::Partial`], as no holder of release 0.2.0 does.
+    #[serde(default)]
+    pub(super) joins_parts: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Part<'a> {
     /// There is no such fill here, and there will be none.
     Refused,
-    /// The snapshot has yet to be taken, or others are being sent.
+    /// The snapshot has yet to be taken, others are being sent, or the link has no room.
     Later,
+    /// It ends where a chunk does.
     Chunks(Origin, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Its last chunk goes on in the next part.
+    Partial(Origin, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// Names a snapshot.

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `messages` | what holders and voters say |
 //! | `feed`, `fills` | a voter's side: its latest entries, and the snapshots that it is sending |
+//! | `ration` | how much of its server's link those may take |
 //! | `holder` | all of a server's copies: when to ask, and which fit in memory |
 //! | `sources` | which voter each copy asks |
 //! | `read_copy`, `filling` | one copy, and the snapshot that it begins with |
@@ -20,6 +21,7 @@ mod filling;
 mod fills;
 mod holder;
 mod messages;
+mod ration;
 mod read_copy;
 mod sources;
 mod tap;
@@ -30,6 +32,7 @@ pub(crate) use feed::Feeding;
 pub use feed::{Feed, answer_pull};
 pub use fills::answer_fill;
 pub use holder::{Counts, Holder, Host, Wanted};
+pub use ration::Ration;
 pub use read_copy::{CopyState, CopyStatus};
 #[doc(hidden)]
 pub use tap::Tap;
@@ -39,8 +42,29 @@ use crate::{Time, View};
 
 /// How long a holder's host gives each of its calls.
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(100);
-/// A holder's fills take this part of its link, which leaves room for a peak's reads.
-pub const FILL_SHARE: f64 = 0.25;
+/// A holder's fills take at most this part of its link, and so does all that a server's voters send
+/// to copies. That leaves room for a peak's reads.
+const LINK_SHARE: f64 = 0.25;
+
+/// What a server has, of which copies may take a part.
+#[derive(Clone, Copy, Debug)]
+pub struct Means {
+    /// The speed of its link.
+    pub link_gbit: f64,
+    /// The cores that make and answer its calls.
+    pub cores: usize,
+}
+
+impl Means {
+    fn copy_bytes_per_s(self) -> f64 {
+        (self.link_gbit * 1e9 / 8.0 * LINK_SHARE).max(1.0)
+    }
+
+    /// How long the copies' share of the link takes to carry these `bytes`.
+    fn time_for(self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.copy_bytes_per_s())
+    }
+}
 
 /// What a holder's call asks a voter's server for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

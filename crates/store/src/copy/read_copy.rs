@@ -20,6 +20,8 @@ use crate::{Epoch, Malformed, Table, Time};
 const SOUND_LEASE: Duration = FRESHNESS.saturating_sub(Duration::from_millis(100));
 /// After so long a copy goes back to the voter that it prefers.
 const DETOUR: Duration = Duration::from_secs(2);
+/// It goes back sooner from the usual leader, which after a start is only the first to be ready.
+const DETOUR_AT_LEADER: Duration = Duration::from_millis(100);
 /// If the voters have all been behind a copy for this long, they have lost what it has.
 const AHEAD_MAX: Duration = Duration::from_secs(2);
 /// Of one copy's entries in a turn, so that one which catches up holds up no other.
@@ -82,7 +84,7 @@ pub(super) struct ReadCopy {
     hits_due_at: Time,
     /// It is in a pull that has not ended.
     pub(super) is_pulling: bool,
-    /// How many voters it has passed over, and when it last did.
+    /// How many voters it has passed over, and until when.
     detour: (usize, Time),
     /// How many voters in a row have had nothing for it, and since when.
     setbacks: (usize, Time),
@@ -122,14 +124,14 @@ impl ReadCopy {
 
     /// Its voters, beginning with the one to ask next.
     pub(super) fn voters(&self, now: Time) -> impl Iterator<Item = u32> + Clone {
-        let (voters, (passed, at)) = (&self.wanted.voters, self.detour);
-        let skipped = if now < at + DETOUR { passed } else { 0 };
+        let (voters, (passed, until)) = (&self.wanted.voters, self.detour);
+        let skipped = if now < until { passed } else { 0 };
         (0..voters.len()).map(move |place| voters[(skipped + place) % voters.len()])
     }
 
     fn pass_over(&mut self, source: u32, now: Time) {
         let place = self.wanted.voters.iter().position(|&voter| voter == source);
-        self.detour = (place.map_or(0, |place| place + 1), now);
+        self.detour = (place.map_or(0, |place| place + 1), now + DETOUR);
     }
 
     /// The epoch and the index of the last entry that it has.
@@ -178,6 +180,8 @@ impl ReadCopy {
         self.shard_bytes = Some(head.memory_bytes);
         if head.lease < SOUND_LEASE {
             self.pass_over(source, now);
+        } else if self.wanted.voters.last() == Some(&source) {
+            self.detour.1 = self.detour.1.min(now + DETOUR_AT_LEADER);
         }
         let Some((epoch, index)) = self.end().filter(|end| Some(end.1) == after) else {
             return Yield::Nothing;

@@ -1,8 +1,11 @@
 //! A holder that keeps nothing, so that a rig can play many on one machine.
 
 use super::messages::{Pulled, Want};
-use super::sources::{Source, Yield, interval_among};
+use super::sources::{Pace, Source, Yield};
 use crate::{Time, decode, encode};
+
+/// It stands for a server of its own, so the rig's delays must not make its pulls rarer.
+const PACE: Pace = Pace { sources: 0, cores: 1 };
 
 /// Pulls one server's entries when and as a [`Holder`](super::Holder) does, and drops them.
 pub struct Tap {
@@ -20,7 +23,7 @@ impl Tap {
     /// The request of an [`Ask::Pull`](super::Ask), if one is due.
     pub fn pull(&mut self, now: Time) -> Option<Vec<u8>> {
         (self.source.pull_at() <= now).then(|| {
-            self.source.note_pull();
+            self.source.note_pull(now);
             encode(&self.wants)
         })
     }
@@ -40,6 +43,6 @@ impl Tap {
                 _ => {}
             }
         }
-        self.source.note_end(outcome, interval_among(1), now);
+        self.source.note_end(outcome, PACE, now);
     }
 }

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use oncue_bench::plan::Key;
 use oncue_proto::{Buffer, PageClass};
 use oncue_store::copy::{
-    Ask, CALL_TIMEOUT, FILL_SHARE, Feed, Holder, Host, Wanted, answer_fill, answer_pull,
+    Ask, CALL_TIMEOUT, Feed, Holder, Host, Means, Ration, Wanted, answer_fill, answer_pull,
 };
 use oncue_store::{Time, View};
 use rand::Rng;
 
 use crate::host::{Context, Token};
 use crate::routes::{Routes, join, plain_call};
+use crate::world::World;
 
 pub(super) struct Copies {
     holder: Holder,
@@ -43,9 +44,8 @@ impl Copies {
                 known: Default::default(),
             }));
         }
-        let fill_bytes_per_s = world.plan.workload.fleet.link_gbit * 1e9 / 8.0 * FILL_SHARE;
         let mut this = Self {
-            holder: Holder::new(context.random.random(), fill_bytes_per_s as u64),
+            holder: Holder::new(context.random.random(), means_in(world)),
             routes: Routes::new(world, Arc::clone(context.link), context.random),
             shown: wanted.iter().map(|it| (it.shard_id, Shown::default())).collect(),
         };
@@ -86,15 +86,20 @@ impl Copies {
     }
 }
 
+pub(super) fn means_in(world: &World) -> Means {
+    Means { link_gbit: world.plan.workload.fleet.link_gbit, cores: world.plan.size.cores }
+}
+
 /// A voter's answer to another server's holder, and how many entries that gives.
 pub(super) fn answer(
     request: &[u8],
     feed_of: impl Fn(u64) -> Option<Arc<Feed>>,
+    ration: &Ration,
     now: Time,
 ) -> (Buffer, u64) {
     let answer = match request.split_first().expect("a request says what it asks") {
-        (&ask, rest) if ask == Ask::Pull as u8 => answer_pull(rest, feed_of, now),
-        (_, rest) => answer_fill(rest, feed_of, now).map(|part| (part, 0)),
+        (&ask, rest) if ask == Ask::Pull as u8 => answer_pull(rest, feed_of, ration, now),
+        (_, rest) => answer_fill(rest, feed_of, ration, now).map(|part| (part, 0)),
     };
     let (answer, fed) = answer.expect("the transport delivers what was sent");
     (answer.into(), fed)

@@ -10,7 +10,7 @@ use oncue_bench::payload::ComputeRequest;
 use oncue_bench::plan::{Key, PRELOADED, Window};
 use oncue_bench::workload::{self, ServiceKind};
 use oncue_proto::{Answer, Buffer, Ending, Note, Status, Time};
-use oncue_store::copy::may_answer;
+use oncue_store::copy::{Ration, may_answer};
 use oncue_store::hot::Heat;
 use oncue_store::wire::{Addressed, Get, NO_RANK};
 use oncue_store::{FIRST_CAS, ItemRef, View};
@@ -31,6 +31,8 @@ pub(crate) struct Server {
     disk: Disk,
     /// Over all its lives, but for those that its present copies have applied.
     copy_writes: CopyWrites,
+    /// It counts by the clock of the present life.
+    ration: Option<Ration>,
     /// It has never started, and founds its shards when it does.
     is_new: bool,
     /// What a restore from an old copy would find.
@@ -51,6 +53,7 @@ impl Server {
             is_new: true,
             disk: Disk::default(),
             copy_writes: CopyWrites::default(),
+            ration: None,
             backup: BTreeMap::new(),
             slowdowns,
             heat: BTreeMap::new(),
@@ -109,9 +112,11 @@ impl Server {
         let look_up_ns = world.options.hardware.look_up_ns;
         let (own_ns, (work_ns, response)) = match world.plan.workload.services.get(service) {
             None if !ticket.target.is_write => {
-                let engine = self.engine();
-                let feed_of = |shard_id: u64| engine.member(shard_id as u32)?.feed.clone();
-                let (answer, fed) = copies::answer(&request, feed_of, context.store_now());
+                let engine = self.engine.as_ref();
+                let feed_of = |shard_id: u64| engine?.member(shard_id as u32)?.feed.clone();
+                let ration =
+                    self.ration.get_or_insert_with(|| Ration::new(copies::means_in(world)));
+                let (answer, fed) = copies::answer(&request, feed_of, ration, context.store_now());
                 self.copy_writes.fed += fed;
                 (look_up_ns * (1 + fed), (0, answer))
             }
@@ -193,7 +198,7 @@ impl Server {
 
     pub(crate) fn die(&mut self, disk: workload::Disk, random: &mut impl Rng) {
         self.copy_writes = self.copy_writes();
-        self.engine = None;
+        (self.engine, self.ration) = (None, None);
         self.disk.lose_power(random);
         match disk {
             workload::Disk::Kept => {}

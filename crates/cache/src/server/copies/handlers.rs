@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use oncue::{Access, Buffer, Context, Service};
-use oncue_store::copy::{Feed, answer_fill, answer_pull};
+use oncue::{Access, Buffer, Client, Context, Service};
+use oncue_store::copy::{Feed, Ration, answer_fill, answer_pull};
 use oncue_store::encode;
 
+use super::means_of;
 use crate::server::services::malformed;
 use crate::server::shared::Shared;
 use crate::wire::{FILL, PULL, READ_COPIES, compress};
@@ -14,19 +15,25 @@ use crate::wire::{FILL, PULL, READ_COPIES, compress};
 pub(in crate::server) fn add_to(
     service: Service,
     shared: &Arc<Shared>,
-    workload: Option<&str>,
+    client: &Client,
 ) -> Service {
-    let feeds = Feeds { shared: Arc::clone(shared), workload: workload.map(String::from) };
+    let feeds = Feeds {
+        shared: Arc::clone(shared),
+        workload: client.workload().map(String::from),
+        ration: Arc::new(Ration::new(means_of(client))),
+    };
     let (for_pulls, for_fills, for_status) = (feeds.clone(), feeds, Arc::clone(shared));
     service
         .handle(PULL, move |context, request| {
-            let answer = answer_pull(&request, |id| for_pulls.get(context, id), crate::now());
+            let feed_of = |id| for_pulls.get(context, id);
+            let answer = answer_pull(&request, feed_of, &for_pulls.ration, crate::now());
             let (answer, entries) = answer.map_err(malformed)?;
             for_pulls.shared.copies.fed.fetch_add(entries, Ordering::Relaxed);
             Ok(answer.into())
         })
         .handle(FILL, move |context, request| {
-            let answer = answer_fill(&request, |id| for_fills.get(context, id), crate::now());
+            let feed_of = |id| for_fills.get(context, id);
+            let answer = answer_fill(&request, feed_of, &for_fills.ration, crate::now());
             answer.map(Buffer::from).map_err(malformed)
         })
         .handle(READ_COPIES, move |_, _| {
@@ -40,6 +47,7 @@ struct Feeds {
     shared: Arc<Shared>,
     /// The servers' own, which needs no right to a cache to hold its copies.
     workload: Option<String>,
+    ration: Arc<Ration>,
 }
 
 impl Feeds {

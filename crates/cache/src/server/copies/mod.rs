@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption, Guard};
+use oncue::Client;
 use oncue_store::View;
-use oncue_store::copy::may_answer;
+use oncue_store::copy::{Means, may_answer};
 use oncue_store::wire::Get;
 use rustc_hash::FxHashMap;
 pub(super) use share::follow_map;
@@ -54,6 +55,10 @@ impl Views {
     pub(super) fn of(&self, shard_id: u64) -> Option<&ArcSwapOption<View>> {
         self.0.get(&shard_id).map(|copy| &copy.view)
     }
+}
+
+fn means_of(client: &Client) -> Means {
+    Means { link_gbit: client.link_gbit(), cores: client.cores() }
 }
 
 fn has_any(map: &ShardMap) -> bool {

@@ -7,12 +7,12 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
 use oncue::{Buffer, Client, Outcome, PageClass, Shard, Sink};
-use oncue_store::copy::{Ask, CALL_TIMEOUT, CopyState, Counts, FILL_SHARE, Holder, Host, Wanted};
+use oncue_store::copy::{Ask, CALL_TIMEOUT, CopyState, Counts, Holder, Host, Wanted};
 use oncue_store::{Table, Time, Usage, View};
 use rustc_hash::FxHashMap;
 
 use super::share::Share;
-use super::{CopyStats, ReadCopyStatus, Shown};
+use super::{CopyStats, ReadCopyStatus, Shown, means_of};
 use crate::server::huge_pages::HugePages;
 use crate::server::reclaimer::Reclaimer;
 use crate::server::shared::Shared;
@@ -167,7 +167,7 @@ pub(in crate::server) fn run(
         reclaimer,
         shown: FxHashMap::default(),
     };
-    let mut holder = Holder::new(unique(), (client.link_gbit() * 1e9 / 8.0 * FILL_SHARE) as u64);
+    let mut holder = Holder::new(unique(), means_of(&client));
     let (started_at, mut look_at) = (crate::now(), Time::ZERO);
     while !shared.is_stopping() {
         if crate::now() >= look_at {

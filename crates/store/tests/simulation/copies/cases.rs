@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::copy::{Ask, CALL_TIMEOUT, answer_fill, answer_pull};
+use oncue_store::copy::{Ask, CALL_TIMEOUT, Means, Ration, answer_fill, answer_pull};
 use oncue_store::{Headroom, Latest, Time, Write, WriteRequest};
 
 use super::{Copies, Leg};
@@ -171,11 +171,11 @@ fn answers_to(world: &World, kind: Ask) -> Vec<(usize, usize)> {
             return None;
         };
         let feed_of = |_| server.process.as_ref()?.replica.feed().cloned();
-        let clock = world.now + server.clock_offset;
+        let (ration, clock) = (&Ration::new(super::VOTER), world.now + server.clock_offset);
         let answer = match ask {
             _ if *ask != kind => return None,
-            Ask::Pull => answer_pull(request, feed_of, clock).unwrap().0,
-            Ask::Fill => answer_fill(request, feed_of, clock).unwrap(),
+            Ask::Pull => answer_pull(request, feed_of, ration, clock).unwrap().0,
+            Ask::Fill => answer_fill(request, feed_of, ration, clock).unwrap(),
         };
         Some((call.server, answer.len()))
     });
@@ -183,7 +183,6 @@ fn answers_to(world: &World, kind: Ask) -> Vec<(usize, usize)> {
 }
 
 #[test]
-#[ignore = "known bug: copies-fill-their-leaders-link"]
 fn a_leader_sends_its_copies_less_than_it_sends_its_followers() {
     let (writes, value_bytes) = (250, 10_000);
     let mut world = World::new(1, 3);
@@ -206,7 +205,6 @@ fn a_leader_sends_its_copies_less_than_it_sends_its_followers() {
 }
 
 #[test]
-#[ignore = "known bug: fills-of-large-values-never-end"]
 fn the_parts_of_eight_fills_of_large_values_cross_a_slow_link_in_time() {
     let mut world = World::new(1, 3);
     world.settle();
@@ -223,4 +221,32 @@ fn the_parts_of_eight_fills_of_large_values_cross_a_slow_link_in_time() {
     }
     let at_300_mbit = Duration::from_micros(8 * largest_bytes as u64 * 8 / 300);
     assert!(at_300_mbit < CALL_TIMEOUT, "a part has {largest_bytes} bytes");
+}
+
+#[test]
+fn copies_fall_behind_rather_than_take_over_a_quarter_of_a_voters_link() {
+    let mut world = World::new(1, 3);
+    world.copies = Copies::new(13, 1, true);
+    world.settle();
+    world.await_copies();
+    let (link_gbit, seconds) = (0.1, 2_u32);
+    world.copies.rations.fill_with(|| Ration::new(Means { link_gbit, ..super::VOTER }));
+    let pulls = |world: &World| -> u64 {
+        world.copies.servers.iter().map(|server| server.holder.counts().pulls).sum()
+    };
+    let (before, mut fed_bytes) = (pulls(&world), [0; 3]);
+    for ms in 0..1000 * seconds {
+        if ms % 4 == 0 {
+            set(&mut world, std::iter::once(0), 10_000);
+        }
+        world.run_ms(1);
+    }
+    for (&voter, bytes) in world.copies.servers.iter().flat_map(|server| &server.fed_bytes) {
+        fed_bytes[voter] += bytes;
+    }
+    let shares = fed_bytes.map(|bytes| 8.0 * bytes as f64 / (link_gbit * 1e9 * f64::from(seconds)));
+    let fullest = shares.into_iter().fold(0.0, f64::max);
+    assert!((0.2..0.26).contains(&fullest), "{shares:?}");
+    assert!(pulls(&world) - before < u64::from(13 * 500 * seconds), "they ask again at once");
+    world.await_copies();
 }

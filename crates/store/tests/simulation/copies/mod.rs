@@ -8,7 +8,9 @@ mod oracle;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use oncue_store::copy::{Ask, CALL_TIMEOUT, Holder, Host, Wanted, answer_fill, answer_pull};
+use oncue_store::copy::{
+    Ask, CALL_TIMEOUT, Holder, Host, Means, Ration, Wanted, answer_fill, answer_pull,
+};
 use oncue_store::{Time, View};
 use rand::prelude::*;
 
@@ -17,6 +19,9 @@ use crate::server::Server;
 use crate::world::World;
 
 const SHARD_ID: u64 = 7;
+/// Its fills bring 10 MiB a second.
+const HOLDER: Means = Means { link_gbit: (40 << 23) as f64 / 1e9, cores: 2 };
+const VOTER: Means = Means { link_gbit: 1.0, ..HOLDER };
 
 /// What its holder has asked for and published.
 #[derive(Default)]
@@ -69,13 +74,15 @@ pub(crate) struct CopyServer {
     /// It takes no later map before then.
     map_at: Time,
     wanted: Option<Wanted>,
+    /// By server, the bytes of all the answers that it was given.
+    fed_bytes: BTreeMap<usize, usize>,
 }
 
 impl CopyServer {
     fn new(random: &mut StdRng) -> Self {
         let (outlets, calls, cut_until, wake_at, paused_until, map_at) = Default::default();
         Self {
-            holder: Holder::new(random.random(), 10 << 20),
+            holder: Holder::new(random.random(), HOLDER),
             outlets,
             clock_offset: Duration::from_micros(random.random_range(0..1 << 40)),
             wake_at,
@@ -85,6 +92,7 @@ impl CopyServer {
             harm: 0.0,
             map_at,
             wanted: None,
+            fed_bytes: BTreeMap::new(),
         }
     }
 
@@ -116,18 +124,24 @@ impl CopyServer {
         self.holder.set_memory_limit(u64::MAX);
     }
 
-    fn carry(&mut self, servers: &[Server], now: Time, random: &mut StdRng) {
+    fn carry(
+        &mut self,
+        (servers, rations): (&[Server], &[Ration]),
+        now: Time,
+        random: &mut StdRng,
+    ) {
         for call in self.calls.values_mut().filter(|call| call.arrives_at <= now) {
             let (Leg::Request(ask, request), server) = (&call.leg, &servers[call.server]) else {
                 continue;
             };
             // A paused voter's feed is still answered from, by its server's other cores.
             let feed_of = |_| server.process.as_ref()?.replica.feed().cloned();
-            let clock = now + server.clock_offset;
+            let (ration, clock) = (&rations[call.server], now + server.clock_offset);
             let answer = match ask {
-                Ask::Pull => answer_pull(request, feed_of, clock).unwrap().0,
-                Ask::Fill => answer_fill(request, feed_of, clock).unwrap(),
+                Ask::Pull => answer_pull(request, feed_of, ration, clock).unwrap().0,
+                Ask::Fill => answer_fill(request, feed_of, ration, clock).unwrap(),
             };
+            *self.fed_bytes.entry(call.server).or_default() += answer.len();
             let is_cut = self.cut_until.get(&call.server).is_some_and(|&until| now < until);
             let is_lost = is_cut || server.process.is_none() || random.random_bool(self.harm);
             call.leg = if is_lost { Leg::Lost } else { Leg::Answer(answer) };
@@ -173,6 +187,8 @@ pub(crate) struct Copies {
     /// The chance that a holder is struck in a millisecond.
     pub(crate) strike_odds: f64,
     oracle: Oracle,
+    /// By voter's server.
+    rations: Vec<Ration>,
     /// How many reads have gone to a copy that could be read.
     pub(crate) reads: u64,
 }
@@ -182,7 +198,14 @@ impl Copies {
     pub(crate) fn new(count: usize, seed: u64, keeps_time: bool) -> Self {
         let mut random = StdRng::seed_from_u64(seed ^ 0xc0b1e5);
         let servers = (0..count).map(|_| CopyServer::new(&mut random)).collect();
-        Self { servers, random, strike_odds: 0.0, oracle: Oracle::new(keeps_time), reads: 0 }
+        Self {
+            servers,
+            random,
+            strike_odds: 0.0,
+            oracle: Oracle::new(keeps_time),
+            rations: Vec::new(),
+            reads: 0,
+        }
     }
 
     /// Follows a step of each voter.
@@ -192,12 +215,18 @@ impl Copies {
         }
         let processes = voters.iter_mut().filter_map(|server| server.process.as_mut());
         processes.for_each(|process| process.replica.set_has_copies(true));
+        self.rations.resize_with(voters.len(), || Ration::new(VOTER));
+        // A server's clock may be another when it starts again.
+        for (_, ration) in voters.iter().zip(&mut self.rations).filter(|it| it.0.process.is_none())
+        {
+            *ration = Ration::new(VOTER);
+        }
         self.oracle.watch(voters, now);
         for server in &mut self.servers {
             if self.random.random_bool(self.strike_odds) {
                 server.strike(now, voters.len(), &mut self.random);
             }
-            server.carry(voters, now, &mut self.random);
+            server.carry((voters, &self.rations), now, &mut self.random);
             if now >= server.paused_until {
                 server.take_turn(wanted, now, &mut self.random);
             }
