@@ -19,6 +19,8 @@ pub(super) struct Filling {
     reader: Option<(Origin, SnapshotReader)>,
     /// The parts that wait for the end of their chunk.
     unjoined: Vec<u8>,
+    /// Its last answer had no part. That is mostly for a moment, but may be for a full link.
+    was_put_off: bool,
     /// When it next asks, which is never while it waits for an answer.
     pub(super) asks_at: Time,
     /// When it began, last got a part, or last heard that the next is only put off.
@@ -36,6 +38,7 @@ impl Filling {
             parts: 0,
             reader: None,
             unjoined: Vec::new(),
+            was_put_off: false,
             asks_at: now,
             moved_at: now,
         }
@@ -73,7 +76,8 @@ impl Filling {
             }
             // A part that has come before shows that the voter has the rest, and is only busy.
             Ok(Part::Later) if answer.is_some() && self.parts > 0 => {
-                (self.asks_at, self.moved_at) = (now, now);
+                let is_repeated = std::mem::replace(&mut self.was_put_off, true);
+                (self.asks_at, self.moved_at) = (if is_repeated { now + PAUSE } else { now }, now);
                 return Ok(None);
             }
             Ok(Part::Later) if now < self.moved_at + PATIENCE => {
@@ -88,6 +92,7 @@ impl Filling {
             return Err(Failed);
         }
         (self.parts, self.asks_at, self.moved_at) = (self.parts + 1, now, now);
+        self.was_put_off = false;
         let read = if is_partial {
             self.unjoined.extend_from_slice(bytes);
             Ok(None)

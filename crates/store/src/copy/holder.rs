@@ -172,6 +172,10 @@ impl Holder {
             Some(Call::Fill { shard_id, fill_id }) => {
                 let bytes = answer.map_or(0, <[u8]>::len) as u64;
                 self.pay_for(bytes.saturating_sub(PART_BYTES), now);
+                // A call that failed may have crossed the link all the same.
+                let unused_bytes = answer.map_or(0, |_| PART_BYTES.saturating_sub(bytes));
+                self.fills_paid_at =
+                    self.fills_paid_at.saturating_sub(self.means.time_for(unused_bytes));
                 self.counts.filled_bytes += bytes;
                 if let Some(copy) = self.copies.get_mut(&shard_id)
                     && copy.filling().is_some_and(|filling| filling.id == fill_id)

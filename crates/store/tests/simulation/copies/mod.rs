@@ -189,6 +189,7 @@ pub(crate) struct Copies {
     oracle: Oracle,
     /// By voter's server.
     rations: Vec<Ration>,
+    clock_offsets: Vec<Duration>,
     /// How many reads have gone to a copy that could be read.
     pub(crate) reads: u64,
 }
@@ -204,6 +205,7 @@ impl Copies {
             strike_odds: 0.0,
             oracle: Oracle::new(keeps_time),
             rations: Vec::new(),
+            clock_offsets: Vec::new(),
             reads: 0,
         }
     }
@@ -216,10 +218,14 @@ impl Copies {
         let processes = voters.iter_mut().filter_map(|server| server.process.as_mut());
         processes.for_each(|process| process.replica.set_has_copies(true));
         self.rations.resize_with(voters.len(), || Ration::new(VOTER));
-        // A server's clock may be another when it starts again.
-        for (_, ration) in voters.iter().zip(&mut self.rations).filter(|it| it.0.process.is_none())
-        {
-            *ration = Ration::new(VOTER);
+        self.clock_offsets.resize(voters.len(), Duration::ZERO);
+        for (index, voter) in voters.iter().enumerate() {
+            // A clock goes back only after a start, which also makes a new ration.
+            if std::mem::replace(&mut self.clock_offsets[index], voter.clock_offset)
+                > voter.clock_offset
+            {
+                self.rations[index] = Ration::new(VOTER);
+            }
         }
         self.oracle.watch(voters, now);
         for server in &mut self.servers {
