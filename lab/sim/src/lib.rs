@@ -36,6 +36,7 @@ mod run;
 mod server;
 pub mod streams;
 pub mod swarm;
+pub mod trace;
 mod world;
 
 pub use calibration::RealRun;
