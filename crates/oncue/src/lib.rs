@@ -78,5 +78,3 @@ pub use spans::{Span, SpanSubject, Tracer, set_tracer};
 pub use stream::{ByteReceiver, ByteSender, Chunk, set_stream_budget};
 pub use stream::{Loss, Receiver, Sender, StreamError, StreamMethod};
 pub use trace::Trace;
-#[doc(hidden)]
-pub use oncue_proto::{MARKS, mark};

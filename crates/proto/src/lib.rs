@@ -79,11 +79,3 @@ pub trait Machine {
     /// What has happened so far.
     fn counters(&self) -> Counters;
 }
-
-/// Trial.
-#[macro_export]
-macro_rules! knob { ($name:literal, $default:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap())); *V }} }
-
-thread_local!(/** Trial. */ pub static MARKS: std::cell::RefCell<Vec<(&'static str, Time)>> = const { std::cell::RefCell::new(Vec::new()) });
-/// Trial.
-pub fn mark(name: &'static str, at: Time) { MARKS.with_borrow_mut(|it| if it.len() < 99 { it.push((name, at)) }) }

@@ -85,13 +85,3 @@ pub type Time = std::time::Duration;
 pub fn shard_of(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(xxhash_rust::xxh3::xxh3_64(key)) * shard_count as u128) >> 64) as usize
 }
-
-/// Trial.
-pub fn tr(text: std::fmt::Arguments) {
-    use std::io::Write;
-    static F: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| std::env::var("FTRACE").ok().map(|it| std::fs::OpenOptions::new().append(true).create(true).open(it).unwrap()));
-    if let Some(mut f) = F.as_ref() {
-        let t = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_micros();
-        f.write_all(format!("{t} {} {text}\n", std::process::id()).as_bytes()).unwrap();
-    }
-}

@@ -36,7 +36,6 @@ mod run;
 mod server;
 pub mod streams;
 pub mod swarm;
-pub mod trace;
 mod world;
 
 pub use calibration::RealRun;

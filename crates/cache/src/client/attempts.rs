@@ -28,9 +28,7 @@ impl Routes {
         let key = attempts.open.insert((replica, Some(then)));
         let needs_timer = !std::mem::replace(&mut attempts.has_timer, true);
         drop(attempts);
-        oncue::mark("calling", oncue::now());
         self.call_once(replica, call, deadline, (self.clone(), key as u64));
-        oncue::mark("posted", oncue::now());
         if needs_timer {
             self.set_timer();
         }

@@ -85,9 +85,7 @@ impl Driver {
         while !is_stopping() {
             let mut guard = machine.driven.lock();
             let driven = guard.as_deref_mut().expect("only this thread takes it out");
-            let (t0, c0) = (crate::now(), cpu());
             let had_chore = abort_on_panic(|| driven.do_chore());
-            if crate::now() - t0 > Duration::from_micros(1000) { oncue_store::tr(format_args!("chore {} us cpu {}", (crate::now() - t0).as_micros(), cpu() - c0)); }
             self.take_turn(machine, driven);
             drop(guard);
             self.pass_round(Some(number), Time::MAX);
@@ -175,10 +173,8 @@ impl Driver {
     fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven) {
         machine.has_news.swap(false, SeqCst);
         let started_at = crate::now();
-        let c0 = cpu();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
-        if took > Duration::from_micros(1000) { oncue_store::tr(format_args!("turn {} us cpu {} of {} by {} resting {}", took.as_micros(), cpu() - c0, self.machines.iter().position(|it| std::ptr::eq(&**it, machine)).unwrap(), std::thread::current().name().unwrap_or("?"), machine.visits_from_ns.load(Relaxed) > nanoseconds(started_at))); }
         if took > SHORT_TURN_MAX {
             let was_from = Time::from_nanos(machine.visits_from_ns.load(Relaxed));
             let visits_from = visits_after(was_from, started_at, took);
@@ -197,7 +193,6 @@ fn visits_after(was_from: Time, started_at: Time, took: Duration) -> Time {
     paid_to + took + REST_MAX.min(took * REST_FACTOR)
 }
 
-#[allow(unsafe_code)] fn cpu() -> i64 { unsafe extern "C" { fn clock_gettime(c: i32, t: *mut [i64; 2]) -> i32; } let mut t = [0; 2]; unsafe { clock_gettime(3, &mut t) }; t[0] * 1_000_000 + t[1] / 1000 }
 fn wake(thread: &OnceLock<Thread>) {
     thread.get().into_iter().for_each(Thread::unpark);
 }

@@ -127,7 +127,6 @@ impl Worker {
             timed(&|| self.disk.secure_end())?;
             report(after);
         }
-        if took > Duration::from_millis(4) { oncue_store::tr(format_args!("flush {} us", took.as_micros())); }
         if has_batch {
             self.disk.flush_times.lock().record(took);
             self.shared.flush_times.note(took / (1 + u32::from(has_stamp)), Instant::now());

@@ -476,9 +476,7 @@ impl<T> Caller<T> {
         let attempt = &mut self.attempts[key];
         if !std::mem::replace(&mut attempt.is_sending, true) {
             self.sessions[attempt.session].sending.push_back(attempt.number);
-            if crate::knob!("WFIRST", 0) > 0 && self.calls[attempt.call].call.is_write {
-                self.sessions.ready.join_first(attempt.session);
-            } else if self.calls[attempt.call].call.payload.len() > attempt.prefix_bytes as usize {
+            if self.calls[attempt.call].call.payload.len() > attempt.prefix_bytes as usize {
                 self.sessions.ready.join_ahead(attempt.session);
             } else {
                 self.sessions.ready.join(attempt.session);

@@ -92,11 +92,6 @@ impl Origin {
         }
     }
 
-    /// Whether it has lately heard of any overload.
-    pub fn may_meet_a_cutoff(&self, now: Time) -> bool {
-        now.as_nanos() < self.cutoffs_until_ns.load(Relaxed)
-    }
-
     /// The credit that open calls hold, in bytes. Zero once they have all ended.
     pub fn credit_held_bytes(&self) -> u32 {
         self.link.granted_bytes()
@@ -119,7 +114,7 @@ impl Origin {
     /// responses that are larger than the mean. A booking rests on that mean, so none is made far
     /// ahead.
     pub(super) fn book_responses(&self, now: Time, bytes: u32) -> Option<(Time, Time)> {
-        let burst_bytes = crate::knob!("LEAD", 128) << 10;
+        let burst_bytes = self.settings.granted_burst_bytes();
         let ahead_max = burst_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);
         let ends_at = self.book_within(now, bytes, ahead_max)?;
         Some((ends_at - self.settings.transfer_time(bytes + burst_bytes), ends_at))
@@ -254,8 +249,7 @@ impl Estimate {
 
     /// Takes the `bytes` of this many responses.
     pub(super) fn learn_size(&self, bytes: usize, responses: u32) {
-        let weight = if self.response_bytes.get() == 0.0 { 1.0 } else {
- let n = crate::knob!("SIZES", 32).min(32 + self.responses.load(Relaxed)); 1.0 - (1.0 - 1.0 / n as f32).powi(responses as i32) };
+        let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { weight_of(responses) };
         self.response_bytes.blend((bytes as f32 / responses as f32).max(1.0), weight);
     }
 

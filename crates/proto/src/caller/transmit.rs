@@ -59,7 +59,7 @@ impl<T> Caller<T> {
         session.sending.retain(|&number| {
             let Some(key) = session.attempts.get(number) else { return false };
             let attempt = &mut self.attempts[key];
-            if attempt.owes_announce || attempt.response.is_some() || crate::knob!("WFIRST", 0) > 1 && self.calls[attempt.call].call.is_write {
+            if attempt.owes_announce || attempt.response.is_some() {
                 return true;
             }
             let call = &self.calls[attempt.call].call;

@@ -45,7 +45,6 @@ pub(crate) fn draw_write_prefix(
     (size, budget): (u32, u32),
     random: &mut impl Rng,
 ) -> u32 {
-    if crate::knob!("WHOLE", 0) > 0 && size < 16000 { return size }
     if size > settings.whole_write_bytes_max() || settings.prefix == Prefix::Fixed {
         return budget;
     }

@@ -10,7 +10,6 @@ const PASSED_MAX: usize = 32;
 pub(crate) struct Rota {
     keys: VecDeque<usize>,
     is_waiting: Vec<bool>,
-    firsts: usize,
 }
 
 impl Rota {
@@ -27,16 +26,8 @@ impl Rota {
     /// Joins ahead of the last few. A key that already waits keeps its place.
     pub(crate) fn join_ahead(&mut self, key: usize) {
         if self.starts_waiting(key) {
-            self.keys.insert(self.keys.len().saturating_sub(PASSED_MAX).max(self.firsts), key);
+            self.keys.insert(self.keys.len().saturating_sub(PASSED_MAX), key);
         }
-    }
-
-    pub(crate) fn join_first(&mut self, key: usize) {
-        if self.keys.iter().take(self.firsts).any(|&it| it == key) { return }
-        self.leave(key);
-        self.starts_waiting(key);
-        self.keys.insert(self.firsts, key);
-        self.firsts += 1;
     }
 
     fn starts_waiting(&mut self, key: usize) -> bool {
@@ -47,13 +38,11 @@ impl Rota {
     }
 
     pub(crate) fn next(&mut self) -> Option<usize> {
-        self.firsts = self.firsts.saturating_sub(1);
         self.keys.pop_front().inspect(|&key| self.is_waiting[key] = false)
     }
 
     pub(crate) fn leave(&mut self, key: usize) {
         if self.is_waiting.get_mut(key).is_some_and(std::mem::take) {
-            self.firsts -= self.keys.iter().take(self.firsts).filter(|it| **it == key).count();
             self.keys.retain(|&other| other != key);
         }
     }

@@ -240,7 +240,6 @@ impl Watch {
         if now < silent_at {
             return Finding::SilentAt(silent_at);
         }
-        crate::tr(format_args!("silent at s{} for {:?} lateness {:?} wrong {} wary {}", health.own_server, now - heard_at, self.lateness, self.wrong_reports, now < self.wary_until));
         self.reported = Some(heard_at);
         Finding::Silent
     }
@@ -259,7 +258,6 @@ impl Watch {
         if since >= LATENESS_HALF_LIFE {
             self.wary_until = now + WARY_TIME;
         }
-        if longest_silence > gap + Duration::from_millis(2) { crate::tr(format_args!("late {longest_silence:?}")); }
         let faded = self.lateness.mul_f32(0.5_f32.powf(since.div_duration_f32(LATENESS_HALF_LIFE)));
         self.lateness = faded.max(longest_silence.saturating_sub(gap)).min(LATENESS_MAX);
     }

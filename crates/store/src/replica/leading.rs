@@ -152,7 +152,6 @@ impl Replica {
                     ELECTION_DOUBLINGS_MAX.min(self.leading.elections_lost + 1);
             }
             self.postpone_election();
-            crate::tr(format_args!("campaign {:?} rank {}", self.roster().members.map(|it| it.server), self.settings.rank));
             self.look_for_move();
             self.enter_terms_of_epoch();
             self.node.campaign().expect("campaigning cannot fail");
@@ -175,7 +174,6 @@ impl Replica {
     pub(super) fn notice_role(&mut self) {
         let term = self.leads().then(|| self.term());
         if term != self.leading.tenure.map(|(term, _)| term) {
-            crate::tr(format_args!("role {:?} rank {} leads {term:?}", self.roster().members.map(|it| it.server), self.settings.rank));
             let tenure = term.map(|term| (term, self.now));
             self.leading = Leading { tenure, ..Leading::new(self.now) };
             self.abandon_waiting();
@@ -232,7 +230,6 @@ impl Replica {
             if self.is_only_reached_at(rank) {
                 self.abstain();
             }
-            crate::tr(format_args!("handover {:?} to {rank}", self.roster().members.map(|it| it.server)));
             self.node.transfer_leader(raft_id(rank));
         }
     }

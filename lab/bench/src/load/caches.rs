@@ -87,7 +87,6 @@ impl CacheSession {
         let session =
             self.session.with_deadline(ledger.clock.time_of(intended_ns) + self.write_timeout);
 
-        oncue::mark("value", oncue::now());
         let _writing = self.writing.lock();
         let start_ns = ledger.clock.now_ns();
         let record = move |witness: &Witness, end_ns, ending| {

@@ -62,15 +62,11 @@ impl Caller {
             return ledger.close_page(view.origin.page(), endings.collect(), start_ns);
         }
         let mut page = self.client.with_page(view.id).with_deadline(deadline).page();
-        oncue::MARKS.take(); oncue::mark("start", clock.time_of(start_ns));
         let mut asked = Vec::with_capacity(view.calls.len());
         for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
             asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
-            oncue::mark("added", oncue::now());
             page.send();
         }
-        let marks: Vec<_> = oncue::MARKS.take().into_iter().map(|(n, at)| format!("{n}={}", (at - clock.time_of(view.intended_ns)).as_micros())).collect();
-        oncue_store::tr(format_args!("page {}", marks.join(" ")));
         ledger.offer_all(view.offers(), Some(clock.now_ns()));
         drop(unoffered);
         page.all().await;

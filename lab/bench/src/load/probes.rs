@@ -49,16 +49,13 @@ pub(crate) fn probe_writes(
     }
     let step_ns = (PERIOD_NS / shards.len().max(1) as u64).max(1);
     let times_ns = (from_ns..plan.end_ns()).step_by(step_ns as usize);
-    for (at_ns, (session, name, shard, gaps)) in times_ns.zip(shards.iter().cycle()) {
+    for (at_ns, (session, _, shard, gaps)) in times_ns.zip(shards.iter().cycle()) {
         clock.sleep_until(at_ns);
-        let name = format!("{name}/{shard}");
         let (clock, gaps) = (clock.clone(), gaps.clone());
         session.start_write(*shard, Write::set("probe", at_ns.to_le_bytes()), move |outcome| {
             if matches!(outcome, Outcome::Response(Ok(Reply::Stored { .. }))) {
-                let gap = clock.now_ns().saturating_sub(gaps.lock().last_saved_ns);
-                if gap > 24_000_000 { oncue_store::tr(format_args!("GAP {} us {name} took {}", gap / 1000, (clock.now_ns() - at_ns) / 1000)); }
                 gaps.lock().close(clock.now_ns());
-            } else { oncue_store::tr(format_args!("probe {name} {outcome:?} took {}", (clock.now_ns() - at_ns) / 1000)); }
+            }
         });
     }
     clock.sleep_until(plan.end_ns() + OUTCOME_LIMIT_NS);

@@ -88,7 +88,6 @@ impl Fleet {
     }
 
     fn strike(&self, Strike { server, fault, .. }: Strike) -> Result<()> {
-        oncue_store::tr(format_args!("STRIKE s{server} {fault:?}"));
         match fault {
             Fault::Kill(_) => self.members[server].kill(),
             Fault::Pause => self.members[server].with_process(Process::pause),
@@ -98,7 +97,6 @@ impl Fleet {
     }
 
     fn undo(&self, Strike { server, fault, .. }: Strike) -> Result<()> {
-        oncue_store::tr(format_args!("UNDO s{server} {fault:?}"));
         let member = &self.members[server];
         match fault {
             Fault::Kill(disk) => {

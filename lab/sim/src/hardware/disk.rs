@@ -66,7 +66,7 @@ struct Flush {
 pub(crate) struct Disk {
     pub(crate) files: BTreeMap<usize, Files>,
     unflushed: VecDeque<(usize, Save)>,
-    flush: VecDeque<Flush>,
+    flush: Option<Flush>,
     /// With the time at which each is safe.
     snapshots: VecDeque<(u64, usize, Box<Snapshot>)>,
 }
@@ -78,21 +78,20 @@ impl Disk {
 
     /// One flush covers the saves of every replica that came during the last.
     pub(crate) fn flush(&mut self, now_ns: u64, hardware: &Hardware, random: &mut impl Rng) {
-        let taken: usize = self.flush.iter().map(|it| it.saves).sum();
-        if self.flush.len() < oncue_proto::knob!("FLUSHES", 1) as usize && self.unflushed.len() > taken {
+        if self.flush.is_none() && !self.unflushed.is_empty() {
             let [median, slow] =
                 [hardware.flush_ns, hardware.slow_flush_ns].map(|ns| (ns as f64).ln());
             let times = LogNormal::new(median, (slow - median) / NORMAL_P999);
             let times = times.expect("the spread is finite");
-            let entries = self.unflushed.iter().skip(taken).flat_map(|(_, save)| &save.entries);
+            let entries = self.unflushed.iter().flat_map(|(_, save)| &save.entries);
             let is_large = entries.map(|entry| entry.data.len()).sum::<usize>() > FILLED_BYTES_MAX;
-            let has_batch = self.unflushed.iter().skip(taken).any(|(_, save)| save.stamping != Stamping::Only);
-            let [before, after] = Stamping::sort_reports(self.unflushed.iter().skip(taken), !is_large);
+            let has_batch = self.unflushed.iter().any(|(_, save)| save.stamping != Stamping::Only);
+            let [before, after] = Stamping::sort_reports(&self.unflushed, !is_large);
             let mut took_ns = |is_needed| if is_needed { random.sample(times) as u64 } else { 0 };
             let logged_at_ns = now_ns + hardware.wake_ns + took_ns(has_batch);
             let stamped_at_ns = logged_at_ns + took_ns(!after.is_empty());
             let steps = [(logged_at_ns, before), (stamped_at_ns, after)].into();
-            self.flush.push_back(Flush { saves: self.unflushed.len() - taken, steps });
+            self.flush = Some(Flush { saves: self.unflushed.len(), steps });
         }
     }
 
@@ -103,20 +102,19 @@ impl Disk {
     }
 
     pub(crate) fn due_ns(&self) -> u64 {
-        let flush_ns = self.flush.front().map_or(NEVER, |flush| flush.steps[0].0);
+        let flush_ns = self.flush.as_ref().map_or(NEVER, |flush| flush.steps[0].0);
         self.snapshots.front().map_or(flush_ns, |first| first.0.min(flush_ns))
     }
 
     /// The slot and the number of each save that is now safe.
     pub(crate) fn take_flushed(&mut self, now_ns: u64) -> Vec<(usize, u64)> {
+        let Some(mut flush) = self.flush.take() else { return Vec::new() };
         let mut flushed = Vec::new();
-        while let Some(mut flush) = self.flush.pop_front() {
         while let Some((_, reports)) = flush.steps.pop_front_if(|(at_ns, _)| *at_ns <= now_ns) {
             self.keep(std::mem::take(&mut flush.saves));
             flushed.extend(reports);
         }
-        if !flush.steps.is_empty() { self.flush.push_front(flush); break }
- }
+        self.flush = Some(flush).filter(|flush| !flush.steps.is_empty());
         flushed
     }
 
@@ -129,7 +127,7 @@ impl Disk {
 
     /// Some of the flush that was under way may have reached the disk unannounced.
     pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
-        let count = self.flush.drain(..).map(|flush| flush.saves).sum();
+        let count = self.flush.take().map_or(0, |flush| flush.saves);
         self.keep(random.random_range(0..=count));
         if random.random() {
             self.take_snapshot(NEVER);

@@ -25,13 +25,12 @@ pub(super) struct Lane {
     socket: VecDeque<Packet>,
     socket_bytes: usize,
     has_dropped: bool,
-    last_packet_ns: u64,
     pub(super) server_due_ns: u64,
     caller_due_ns: u64,
     mail: Vec<(Call, Token)>,
     notes: VecDeque<(Arc<Replicas>, Buffer)>,
     pub(super) server: Server,
-    pub(super) caller: Caller<(Token, Time, u64)>,
+    pub(super) caller: Caller<(Token, Time)>,
     /// With debug assertions: how many calls of each deadline have not had their endings taken.
     awaited: BTreeMap<Time, usize>,
 }
@@ -48,7 +47,6 @@ impl Lane {
             socket: VecDeque::new(),
             socket_bytes: 0,
             has_dropped: false,
-            last_packet_ns: 0,
             server_due_ns: NEVER,
             caller_due_ns: NEVER,
             mail: Vec::new(),
@@ -60,16 +58,13 @@ impl Lane {
         }
     }
 
-    fn start_mailed_calls(&mut self, now: Time, now_ns: u64) {
+    fn start_mailed_calls(&mut self, now: Time) {
         for (call, token) in self.mail.drain(..) {
             let deadline = call.deadline;
             if cfg!(debug_assertions) {
                 *self.awaited.entry(deadline).or_default() += 1;
             }
-            let id = if matches!(token, Token::Builder(_)) { crate::trace::id(&call.payload, call.is_write) } else { 0 };
-            crate::trace::note(id, "made", now_ns - (now - call.started_at).as_nanos() as u64, call.is_write as u64, call.payload.len() as u64);
-            crate::trace::note(id, "lane", now_ns, 0, 0);
-            self.caller.start(now, call, (token, deadline, id));
+            self.caller.start(now, call, (token, deadline));
         }
     }
 
@@ -79,13 +74,11 @@ impl Lane {
         notes.any(|(server, note)| self.caller.pack_note(now, &server, &note, transmit))
     }
 
-    fn take_ending(&mut self, now_ns: u64) -> Option<(Token, Ending)> {
+    fn take_ending(&mut self) -> Option<(Token, Ending)> {
         if let Some((&deadline, _)) = self.awaited.first_key_value() {
             assert!(self.caller.due_at() <= deadline, "a caller would sleep past a deadline");
         }
-        let ((token, deadline, id), ending) = self.caller.poll_ending()?;
-        crate::trace::note(id, "read", self.last_packet_ns, 0, 0);
-        crate::trace::note(id, "end", now_ns, 0, 0);
+        let ((token, deadline), ending) = self.caller.poll_ending()?;
         match self.awaited.get_mut(&deadline) {
             Some(count @ 2..) => *count -= 1,
             _ => _ = self.awaited.remove(&deadline),
@@ -144,7 +137,6 @@ impl Host {
 
     pub(super) fn post_calls(&mut self) {
         for (server, note) in self.notes.drain(..) {
-            crate::trace::note(1, "noteposted", self.now_ns, self.index as u64, 0);
             let index = server.lane(0) % self.process.lanes.len();
             let lane = &mut self.process.lanes[index];
             lane.notes.push_back((server, note));
@@ -152,7 +144,6 @@ impl Host {
             self.process.refresh(index);
         }
         for (call, token) in self.calls.drain(..) {
-            if matches!(token, Token::Builder(_)) { crate::trace::note(crate::trace::id(&call.payload, call.is_write), "posted", self.now_ns, 0, 0); }
             let index = call.lane() % self.process.lanes.len();
             let lane = &mut self.process.lanes[index];
             lane.mail.push((call, token));
@@ -197,7 +188,6 @@ impl Host {
             && let Some(packet) = lane.socket.pop_front_if(|packet| packet.at_ns <= now_ns)
         {
             count += 1;
-            lane.last_packet_ns = packet.at_ns;
             lane.socket_bytes -= socket_bytes(&packet);
             work_ns += hardware.receive_ns + hardware.segment_ns * further_datagrams(&packet);
             let (remote, at) = (address_of_host(packet.from), self.clock.read(packet.at_ns));
@@ -242,10 +232,9 @@ impl Host {
         }
         self.process.posts[core].attended_at_ns = self.now_ns;
         if half == Direction::ToCaller {
-            lane.start_mailed_calls(now, self.now_ns);
+            lane.start_mailed_calls(now);
         }
         let has_note = half == Direction::ToCaller && lane.pack_note(now, surroundings.transmit);
-        if has_note { crate::trace::note(1, "notesent", self.now_ns, self.index as u64, host_of_address(surroundings.transmit.remote) as u64); }
         let has_more_notes = has_note && !lane.notes.is_empty();
         let (machine, due_ns) = lane.half(half);
         machine.handle_timers(now);
@@ -255,7 +244,6 @@ impl Host {
             Direction::ToServer => {
                 self.take_jobs(core, index);
                 while let Some(note) = self.process.lanes[index].server.poll_note() {
-                    crate::trace::note(1, "notewait", self.now_ns, (now - note.arrived_at).as_nanos() as u64, 0);
                     self.with_server(surroundings, |it, context| it.hear_note(note, context));
                 }
             }
@@ -275,7 +263,7 @@ impl Host {
     }
 
     fn take_endings(&mut self, lane: usize, surroundings: &mut Surroundings) {
-        while let Some((token, ending)) = self.process.lanes[lane].take_ending(self.now_ns) {
+        while let Some((token, ending)) = self.process.lanes[lane].take_ending() {
             match token {
                 Token::Builder(errand) => {
                     self.with_builder(surroundings, |it, context| it.hear(errand, ending, context));

@@ -6,7 +6,6 @@
 mod figures;
 mod lanes;
 mod life;
-mod page_parts;
 mod turns;
 mod watch;
 mod work;

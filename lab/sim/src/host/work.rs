@@ -14,7 +14,6 @@ pub(crate) struct Ticket {
     pub(super) handle: RequestHandle,
     pub(crate) target: Target,
     pub(crate) deadline: Time,
-    pub(crate) id: u64,
 }
 
 /// A handler that was waiting for the store, with the store's answer.
@@ -44,7 +43,6 @@ impl Host {
     }
 
     pub(super) fn resume(&mut self, ticket: Ticket, answer: Answer) {
-        crate::trace::note(ticket.id, "committed", self.now_ns, 0, 0);
         let claim = self.process.scheduler.claim(ticket.lane, ticket.target, Commitment::Committed);
         self.queue(ticket.lane, Work::Resume { task: (ticket, answer), claim });
     }
@@ -110,10 +108,7 @@ impl Host {
         match state.planner.judge(now, &request, scheduler, &view) {
             Verdict::Run { .. } => {
                 let Ready { handle, target, payload, arrived_at, deadline, .. } = request;
-                let id = if target.service == surroundings.world.store_service() { 0 } else { crate::trace::id(&payload, target.is_write) };
-                crate::trace::note(id, "arrived", self.now_ns - (now - arrived_at).as_nanos() as u64, self.index as u64, 0);
-                crate::trace::note(id, "handler", self.now_ns, 0, 0);
-                let ticket = Ticket { lane, handle, target, deadline, id };
+                let ticket = Ticket { lane, handle, target, deadline };
                 let run = self.call_handler(ticket, payload, arrived_at, surroundings);
                 return self.note_handler(core, ticket, run);
             }
@@ -129,10 +124,9 @@ impl Host {
     fn note_handler(
         &mut self,
         core: usize,
-        Ticket { handle, target, id, .. }: Ticket,
+        Ticket { handle, target, .. }: Ticket,
         (work_ns, answer): (u64, Option<Answer>),
     ) -> Spent {
-        if answer.is_some() { crate::trace::note(id, "answered", self.now_ns + work_ns, 0, 0); }
         let (state, started_at) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
         // Only the store's writes wait here. Their earlier turn is brief, and is not passed on.
         let course = Course { goes_on: answer.is_none(), ..Course::default() };

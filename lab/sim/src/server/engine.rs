@@ -70,7 +70,6 @@ struct Peer {
 
 pub(super) struct Engine {
     pub(super) due_ns: u64,
-    own: usize,
     /// By slot, which is in the order of their shards' numbers.
     pub(super) members: Vec<Member>,
     pub(super) copies: Option<Copies>,
@@ -142,7 +141,6 @@ impl Engine {
         let (snapshot_pace, tick_at, inbox) = Default::default();
         Self {
             due_ns: 0,
-            own: server,
             members,
             copies: Copies::start(server, context),
             shard_ids,
@@ -167,7 +165,6 @@ impl Engine {
     pub(super) fn run(&mut self, disk: &mut Disk, context: &mut Context) -> Vec<(Ticket, Answer)> {
         let now = context.store_now();
         for (slot, number) in disk.take_flushed(context.now_ns) {
-            crate::trace::note(1, "flushed", context.now_ns, (self.own as u64) << 32 | u64::from(self.shard_ids[slot]), number);
             self.replicas.handle_saved(slot, number, now);
         }
         while let Some(slot) = disk.take_snapshot(context.now_ns) {
@@ -179,10 +176,9 @@ impl Engine {
         let copies_wake_at = self.run_copies(context);
         let flush_time = std::time::Duration::from_nanos(context.world.options.hardware.flush_ns);
         let conditions = Conditions { flush_time, ..CONDITIONS };
-        let own = self.own;
         let Self { members, shard_ids, peers, usher, .. } = self;
         let mut outlets =
-            Outlets { own, members, shard_ids, peers, usher, disk, context, answers: Vec::new() };
+            Outlets { members, shard_ids, peers, usher, disk, context, answers: Vec::new() };
         for input in self.inbox.drain(..) {
             outlets.handle(input, &mut self.replicas, now);
         }
@@ -281,7 +277,6 @@ fn send_note(route: &Arc<Replicas>, note: &[u8], context: &mut Context) -> bool 
 
 /// Where the replicas' outputs go, during one turn.
 struct Outlets<'a> {
-    own: usize,
     members: &'a mut [Member],
     shard_ids: &'a [u32],
     peers: &'a mut [Peer],
@@ -315,7 +310,6 @@ impl Outlets<'_> {
             Input::Write(ticket, payload, arrived_at) => {
                 let (header, body) = Addressed::ref_from_prefix(&payload).expect("it was checked");
                 let slot = slot_of(self.shard_ids, header.shard_id.get());
-                crate::trace::note(ticket.id, "taken", self.context.now_ns, header.shard_id.get(), 0);
                 let request = decode(body).expect("the transport delivers what was sent");
                 let [arrived_at, deadline] =
                     [arrived_at, ticket.deadline].map(|it| it - Time::ZERO);
@@ -346,8 +340,6 @@ impl Surroundings for Outlets<'_> {
     }
 
     fn save(&mut self, slot: usize, save: Save) {
-        crate::trace::note(1 + save.entries.last().map_or(0, |it| it.index), "save", self.context.now_ns, (self.own as u64) << 32 | u64::from(self.shard_ids[slot]), save.number);
-        if self.context.plan_ns() > 0 && self.context.world.epoch_ns < self.context.now_ns && save.stamping != oncue_store::Stamping::Later { crate::trace::note(1, "stamp", self.context.now_ns, 0, 0); }
         self.disk.write(slot, save);
     }
 

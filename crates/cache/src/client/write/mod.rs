@@ -168,7 +168,6 @@ impl ShardWriter {
         retry: Retry,
         caller: Caller,
     ) {
-        oncue::mark("writer", oncue::now());
         self.handle(0, Input::Write(write, deadline, retry, caller));
     }
 
@@ -190,7 +189,6 @@ impl ShardWriter {
         let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
         let Decision { next, unused_place, ended, refusal, timer_at, number, stirred } =
             self.decide(number, input);
-        oncue::mark("decided", oncue::now());
         if let Some(at) = timer_at {
             let this = Arc::clone(self);
             pause::until(at, &self.routes.client, move || this.handle(0, Input::Timer(at)));

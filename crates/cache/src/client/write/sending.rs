@@ -97,7 +97,6 @@ impl ShardWriter {
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
         let replica = (self.shard, rank);
-        oncue::mark("encoded", oncue::now());
         let unanswered = sending.is_out_of_touch.then(|| self.routes.expect_prompt_answer(replica));
         self.routes.attempt(replica, (write, payload), deadline, move |outcome| {
             drop(unanswered);
@@ -117,7 +116,6 @@ impl ShardWriter {
             };
             this.finish(sending, input);
         });
-        oncue::mark("write", oncue::now());
     }
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
@@ -129,11 +127,6 @@ impl ShardWriter {
             }
             Input::Answer(_, Some(_)) => self.strangers.forget(),
             _ => {}
-        }
-        let took = crate::now().saturating_sub(sent_at);
-        if took > Duration::from_millis(12) || !matches!(input, Input::Answer(Answer::Done(..) | Answer::Refused(Refusal::Expired { .. }), _)) {
-            let what = match &input { Input::Answer(Answer::Done(..), _) => "done".into(), Input::Answer(a, _) => format!("{a:?}"), Input::Undelivered(w) => format!("undelivered {w:?}"), _ => "error".into() };
-            oncue_store::tr(format_args!("attempt {}/{} rank {rank} writes {} took {took:?}: {what}", self.routes.cache.name, self.shard, sending.writes));
         }
         let deadline = oncue_store::Time::from_nanos(sending.deadline.as_nanos()) - sending.spare;
         let sign = sign_of(&input).map(|sign| sign.if_by(deadline, crate::now()));

@@ -199,19 +199,12 @@ impl Page {
 
     fn start_round(&mut self, now: Time) {
         let mut unsent = std::mem::take(&mut self.unsent);
-        let early = now.as_nanos() / 100_000_000 % 2 == 1;
-        crate::mark(if early { "E" } else { "L" }, now);
-        if early && !self.client.identity.origin.may_meet_a_cutoff(now) {
-            for (step, number) in unsent.steps.drain(..) { self.ends_by = Time::NEVER; step(Resolver::new(&self.record, number)); crate::mark("stepped", crate::now()); }
-        }
         let large = &mut unsent.split_off_large(now);
         if !large.is_empty() {
             let round = self.open_round(now, large, Vec::new());
             self.hand_over(now, (large, &mut unsent.unmade), &round);
         }
-        crate::mark("large", crate::now());
         let reviewers = unsent.complete_drafts(&self.client);
-        crate::mark("drafts", crate::now());
         let Unsent { calls, unmade, steps, .. } = &mut unsent;
         // A step, which a reviewer may start, has no deadline.
         if !(steps.is_empty() && reviewers.is_empty()) {
@@ -227,11 +220,9 @@ impl Page {
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
             return steps.drain(..).for_each(refuse);
         }
-        crate::mark("judged", crate::now());
         // These are writes and other work of several trips, which would otherwise end last.
         steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
         self.hand_over(now, (calls, unmade), &round);
-        crate::mark("handed", crate::now());
     }
 
     /// Makes the sink of `calls`, and ends those that are past their deadlines.
@@ -275,7 +266,6 @@ impl Page {
             return tickets.push(identity.link.start(call, (Arc::clone(round), token), id));
         }
         super::dice::with(|dice| oncue_proto::plan_page(now, calls, dice));
-        crate::mark("planned", crate::now());
         if !batched.is_empty()
             && let Some((mut batches, sink)) =
                 gather((identity, now), (calls, unmade), batched, round)
