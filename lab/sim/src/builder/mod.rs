@@ -149,7 +149,8 @@ impl Builder {
         source_ns.min(pause_ns).min(self.probes_due_ns).min(scripted_ns)
     }
 
-    pub(crate) fn start_due_calls(&mut self, context: &mut Context) {
+    /// Returns whether they are those of whole pages, and no others.
+    pub(crate) fn start_due_calls(&mut self, context: &mut Context) -> bool {
         while let Some((_, errand)) = self.pauses.pop_front_if(|pause| pause.0 <= context.now_ns) {
             match errand {
                 Errand::Read(key) => self.send_read(key, context),
@@ -173,11 +174,13 @@ impl Builder {
         if self.probes_due_ns <= context.now_ns {
             self.probe(context);
         }
+        let is_first = context.calls.is_empty();
         while let Some(due_ns) = self.source_due_ns.filter(|&due_ns| due_ns <= context.plan_ns())
             && context.calls.len() as u64 * context.world.options.hardware.generate_ns < TURN_NS_MAX
         {
             self.start_arrival(due_ns, context);
         }
+        is_first && matches!(self.source, Source::Pages(_)) && !context.world.is_slice()
     }
 
     fn start_arrival(&mut self, due_ns: u64, context: &mut Context) {

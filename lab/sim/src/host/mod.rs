@@ -6,6 +6,7 @@
 mod figures;
 mod lanes;
 mod life;
+mod page_parts;
 mod turns;
 mod watch;
 mod work;

@@ -6,6 +6,7 @@ use oncue_proto::{Call, Claim, Direction, Ready, Target, Time};
 use oncue_sched::tuning::{REVIEW_EVERY, WAIT};
 use oncue_sched::{Course, Overhead, Planner, Presence, Scheduler, Visit};
 
+use super::page_parts::Part;
 use super::work::{End, Work};
 use super::{Host, Surroundings, Token};
 use crate::builder::{Builder, Errand};
@@ -17,8 +18,8 @@ const CALL_GOAL: Duration = Duration::from_millis(2);
 pub(super) enum Step {
     /// Makes the calls of a page that is due.
     Build,
-    /// Hands those to their lanes.
-    Submit,
+    /// Hands a part of those to their lanes, and goes on making the others.
+    Submit(Part),
     Attend(usize),
     Read(Visit),
     /// Decides whether to read again, after a read that received this many sends.
@@ -72,7 +73,9 @@ pub(super) struct Core {
     /// When it turned to the lanes, and until when it may then start handlers.
     attending_from: Time,
     serving_until: Time,
+    /// The calls that it is making, and how long all of that takes.
     batch: Vec<(Call, Token)>,
+    making_ns: u64,
     pub(super) ends: Vec<End>,
     sampled_at_ns: u64,
     sampled_lost_ns: u64,
@@ -90,6 +93,7 @@ impl Core {
             attending_from: Time::ZERO,
             serving_until: Time::ZERO,
             batch: Vec::new(),
+            making_ns: 0,
             ends: Vec::new(),
             sampled_at_ns: 0,
             sampled_lost_ns: 0,
@@ -163,27 +167,23 @@ impl Host {
         (state.had_work, state.attending_from) = (false, self.clock.read(self.now_ns));
         state.agenda.extend([Step::Serve, Step::Scan, Step::Attend(core)]);
         if self.builder.as_ref().is_some_and(|builder| builder.due_ns() <= self.now_ns) {
-            state.agenda.extend([Step::Submit, Step::Build]);
+            state.agenda.push(Step::Build);
         }
     }
 
     fn take_step(&mut self, core: usize, step: Step, surroundings: &mut Surroundings) -> Spent {
         match step {
             Step::Build => {
-                self.with_builder(surroundings, Builder::start_due_calls);
-                let batch = &mut self.process.cores[core].batch;
-                batch.append(&mut self.calls);
+                let is_page = self.with_builder(surroundings, Builder::start_due_calls);
+                let state = &mut self.process.cores[core];
+                state.batch.append(&mut self.calls);
                 let generate_ns = surroundings.world.options.hardware.generate_ns;
-                return Spent::Transport(batch.len() as u64 * generate_ns);
+                state.making_ns = state.batch.len() as u64 * generate_ns;
+                let first = if is_page { Part::first_of(&state.batch) } else { Part::Rest };
+                state.agenda.push(Step::Submit(first));
+                return Spent::Transport(first.leaves_after_ns(state.making_ns));
             }
-            Step::Submit => {
-                let state = &self.process.cores[core];
-                if self.clock.read(self.now_ns) - state.attending_from > CALL_GOAL {
-                    self.note_stalled_in_making(core, surroundings);
-                }
-                self.calls.append(&mut self.process.cores[core].batch);
-                self.post_calls();
-            }
+            Step::Submit(part) => return self.submit(core, part, surroundings),
             Step::Attend(lane) => self.attend(core, lane),
             Step::Read(visit) => return self.read(core, visit, surroundings),
             Step::Linger(visit, received) => self.linger(core, visit, received),
@@ -229,17 +229,31 @@ impl Host {
         Spent::Nothing
     }
 
-    fn note_stalled_in_making(&mut self, core: usize, surroundings: &mut Surroundings) {
-        let batch = std::mem::take(&mut self.process.cores[core].batch);
-        self.figures.stalled_in_making += batch.len() as u64;
-        for (_, token) in &batch {
+    fn submit(&mut self, core: usize, part: Part, surroundings: &mut Surroundings) -> Spent {
+        let state = &mut self.process.cores[core];
+        let mut calls = Vec::from_iter(state.batch.extract_if(.., |(call, _)| part.has(call)));
+        let next = part.next();
+        state.agenda.extend(next.map(Step::Submit));
+        let after_ns = |part: Part| part.leaves_after_ns(state.making_ns);
+        let spent =
+            next.map_or(Spent::Nothing, |it| Spent::Transport(after_ns(it) - after_ns(part)));
+        if self.clock.read(self.now_ns) - state.attending_from > CALL_GOAL {
+            self.note_stalled_in_making(&calls, surroundings);
+        }
+        self.calls.append(&mut calls);
+        self.post_calls();
+        spent
+    }
+
+    fn note_stalled_in_making(&mut self, calls: &[(Call, Token)], surroundings: &mut Surroundings) {
+        self.figures.stalled_in_making += calls.len() as u64;
+        for (_, token) in calls {
             if let &Token::Builder(Errand::Read(key)) = token {
                 self.with_builder(surroundings, |it, context| {
                     it.note_stalled_in_making(key, context)
                 });
             }
         }
-        self.process.cores[core].batch = batch;
     }
 
     /// When a core that has nothing to do will stop polling.
