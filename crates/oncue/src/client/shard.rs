@@ -106,7 +106,7 @@ impl fmt::Debug for Shard {
 pub(super) struct Identity {
     pub(super) link: Link,
     pub(super) wishes: Wishes,
-    origin: Arc<Origin>,
+    pub(super) origin: Arc<Origin>,
     /// Locked only to make a shard, never to make a call.
     routes: Mutex<Routes>,
 }

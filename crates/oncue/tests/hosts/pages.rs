@@ -1,5 +1,6 @@
 //! A page's calls, and the ways to wait for them.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
@@ -9,8 +10,8 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use oncue::{
-    Buffer, Client, Config, Cores, ErrorKind, Host, MESSAGE_BYTES_MAX, Method, Outcome, Reviewer,
-    Service, Shard, Step,
+    Buffer, CallError, Client, Config, Cores, Drafter, ErrorKind, Host, MESSAGE_BYTES_MAX, Method,
+    Outcome, RawMethod, Reviewer, Service, Shard, Step, Time,
 };
 use oncue_testing::wait_until;
 use tokio::sync::Semaphore;
@@ -104,6 +105,48 @@ async fn the_few_large_requests_of_a_long_round_leave_before_the_rest() {
     for (number, double) in (0..).zip(small) {
         assert_eq!(page.take(double).outcome.into_result(), Ok(2 * number));
     }
+}
+
+/// A drafter that notes how many steps it has `seen` taken before it.
+struct Watcher {
+    shard: Shard,
+    steps: Arc<AtomicUsize>,
+    seen: AtomicUsize,
+}
+
+impl Reviewer for Watcher {
+    fn review(&self, _: &mut Outcome<Buffer>) -> Option<Step> {
+        None
+    }
+}
+
+impl Drafter for Watcher {
+    fn method(&self) -> RawMethod {
+        Method::raw_read("test", "double")
+    }
+
+    fn survey(&self, _: Vec<(usize, &[u8])>) {
+        self.seen.store(self.steps.load(SeqCst), SeqCst);
+    }
+
+    fn shard(&self, _: usize) -> Result<Cow<'_, Shard>, CallError> {
+        Ok(Cow::Borrowed(&self.shard))
+    }
+
+    fn complete(&self, _: (usize, &mut Buffer), _: &Client, _: Time) -> Option<Step> {
+        None
+    }
+}
+
+#[tokio::test]
+async fn a_rounds_steps_start_before_its_drafts_are_completed() {
+    let (Pair { client, shard, .. }, _) = &pair();
+    let (mut page, steps) = (client.page(), Arc::new(AtomicUsize::new(0)));
+    let drafter = Arc::new(Watcher { shard: shard.clone(), steps: steps.clone(), seen: 0.into() });
+    page.call_drafted(&drafter, (0, Buffer::new()), Ok);
+    page.call_with(Box::new(move |_| _ = steps.fetch_add(1, SeqCst)), Ok);
+    page.all().await;
+    assert_eq!(drafter.seen.load(SeqCst), 1);
 }
 
 #[tokio::test]

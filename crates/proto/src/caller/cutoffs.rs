@@ -32,6 +32,11 @@ impl Cutoff {
 }
 
 impl Origin {
+    /// Whether it has lately heard of any overload.
+    pub fn may_meet_a_cutoff(&self, now: Time) -> bool {
+        now.as_nanos() < self.cutoffs_until_ns.load(Relaxed)
+    }
+
     /// Says that a cutoff has been heard or set. It writes seldom, since every call reads this.
     pub(super) fn note_cutoff(&self, now: Time) {
         if self.cutoffs_until_ns.load(Relaxed) < (now + NEWS_MEMORY).as_nanos() {
@@ -56,7 +61,7 @@ impl Call {
 
     /// Whether its origin has lately heard of any overload.
     pub fn may_meet_a_cutoff(&self, now: Time) -> bool {
-        now.as_nanos() < self.replicas.origin.cutoffs_until_ns.load(Relaxed)
+        self.replicas.origin.may_meet_a_cutoff(now)
     }
 
     /// The higher of those two and whose it is, if it has one to pass at all, however low.

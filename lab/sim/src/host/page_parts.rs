@@ -47,7 +47,7 @@ impl Part {
     pub(super) fn leaves_after_ns(self, making_ns: u64) -> u64 {
         let percent = match self {
             Self::Large => 30,
-            Self::Writes => 78,
+            Self::Writes => 61,
             Self::Rest => 100,
         };
         making_ns * percent / 100

@@ -204,10 +204,15 @@ impl Page {
             let round = self.open_round(now, large, Vec::new());
             self.hand_over(now, (large, &mut unsent.unmade), &round);
         }
+        // Steps are writes and other work of several trips, which end last. So they wait for the
+        // drafts only in an overload, when the round may have to be refused whole.
+        if !unsent.steps.is_empty() && !self.client.identity.origin.may_meet_a_cutoff(now) {
+            self.take_steps(&mut unsent.steps);
+        }
         let reviewers = unsent.complete_drafts(&self.client);
         let Unsent { calls, unmade, steps, .. } = &mut unsent;
-        // A step, which a reviewer may start, has no deadline.
-        if !(steps.is_empty() && reviewers.is_empty()) {
+        // A reviewer may start a step.
+        if !reviewers.is_empty() {
             self.ends_by = Time::NEVER;
         }
         let round = self.open_round(now, calls, reviewers);
@@ -220,9 +225,16 @@ impl Page {
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
             return steps.drain(..).for_each(refuse);
         }
-        // These are writes and other work of several trips, which would otherwise end last.
-        steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
+        self.take_steps(steps);
         self.hand_over(now, (calls, unmade), &round);
+    }
+
+    fn take_steps(&mut self, steps: &mut Vec<(Step, usize)>) {
+        for (step, number) in steps.drain(..) {
+            // It has no deadline.
+            self.ends_by = Time::NEVER;
+            step(Resolver::new(&self.record, number));
+        }
     }
 
     /// Makes the sink of `calls`, and ends those that are past their deadlines.
