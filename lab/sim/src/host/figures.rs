@@ -19,6 +19,8 @@ pub(crate) struct Figures {
     pub(super) takeovers: u64,
     pub(super) core_wait_max_ns: u64,
     pub(super) refused_after_admission: u64,
+    /// Those of them that still had time to start.
+    pub(super) refused_early: u64,
     pub(super) socket_drops: u64,
     /// Calls whose core stalled for the whole of the SLO while the application was making them.
     pub(super) stalled_in_making: u64,
@@ -63,6 +65,7 @@ impl Host {
             ("core_moves", figures.core_moves),
             ("takeovers", figures.takeovers),
             ("refused_after_admission", figures.refused_after_admission),
+            ("refused_early", figures.refused_early),
             ("socket_drops", figures.socket_drops),
             ("stalled_in_making", figures.stalled_in_making),
             ("port_drops", self.port.drops),

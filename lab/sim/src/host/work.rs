@@ -116,6 +116,8 @@ impl Host {
             Verdict::Late => {
                 state.ends.push(End::Answered(request.handle, Answer::Busy));
                 self.figures.refused_after_admission += 1;
+                let start_by = request.arrived_at + surroundings.world.settings.core_wait_max;
+                self.figures.refused_early += u64::from(now < start_by.min(request.deadline));
             }
         }
         Spent::Nothing
