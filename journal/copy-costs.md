@@ -29,7 +29,7 @@ In a profile of the slice, mimalloc's slow path was about two fifths of the thre
 | tried | the trial, µs a write | kept |
 |---|---|---|
 | The thread uses again the blocks that it has just freed | 13.1 to 10.5; 12.4 to 9.4; 11.5 to 8.7 | No; see below. |
-| mimalloc's `page_reclaim_on_free` at -1 | 13.1 to 9.9, in two processes side by side | No. It can be set only in the environment, and is for all threads. |
+| mimalloc's `page_reclaim_on_free` at -1 | 13.1 to 9.9, in two processes side by side | No. It can be set only in the environment, since the heap reads it before `main` runs, and is for all threads. |
 | Its `page_max_reclaim` at 8 | 15 to 38, beside 11 to 17 | no |
 | Prefetching the writes of many copies together, in groups of 16 or 64 | 13.1 to 13.1 and 13.3 | no |
 | Prefetching the counts of references for writing | 13.1 to 13.3 | no |

@@ -16,4 +16,12 @@ Seven refills of empty disks in 20 s still had gaps of up to 141 ms, which were 
 
 **A trace of the refill.** With eight servers on one disk, three runs had longest gaps of 82, 155 and 246 ms, each while an emptied server was filled. [They were slow flushes](../failures-at-the-peak.md#what-is-left-a-refill-on-a-shared-disk), and no elections.
 
+**A trace of the senders.** Three runs of `faults` on a quiet guest had longest gaps of 159, 33 and 29 ms, all after the emptied server's return. On a crowded machine, the five failures of one traced run were each found after 8 to 9.3 ms, and cost at most 26. Its gaps of 30 to 51 ms, and those of up to 305 in a run of five refills, had three causes.
+
+- Saves took 12 to 21 ms. Flushes of the shared disk took 4 to 8, and a shard whose third replica is being filled needs a stamp after each.
+- A sender makes chunks on its engine's own thread, which holds the engine's lock on a crowded CPU. The slow ones took 1.6 ms for 0.3 ms of work. Writes that waited were refused, and so were those that a leader then expected to be late.
+- Those refusals count as an overload, so a leader that died meanwhile was found after 98 ms.
+
+None of them was mended.
+
 **Test.** `writes_stop_for_under_200_ms_while_servers_fail_and_return`, which needs root and 32 quiet cores to mean anything.
