@@ -17,6 +17,8 @@ const TIME_A_PULL: Duration = Duration::from_micros(400);
 /// A holder has one pull under way for this many of its cores, on average. Costly sends, full cores
 /// at either end and a busy holder all make a pull take longer, and so make pulls rarer.
 const CORES_A_PULL: u32 = 2;
+/// That makes the interval at most this, so that a copy stays only a few milliseconds behind.
+const PACED_MAX: Duration = Duration::from_millis(12);
 /// As a server stays quiet, the interval grows to this part of that time.
 const QUIET_RATIO: u32 = 8;
 /// It grows so many times at most, and stays short enough that a lease outlasts a lost pull.
@@ -47,13 +49,13 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// Between two pulls from a busy server, if they take no time.
-    fn least_interval(self) -> Duration {
-        (TIME_A_PULL * self.sources as u32).clamp(INTERVAL_MIN, INTERVAL_MAX)
-    }
-
-    fn interval_for(self, took: Duration) -> Duration {
-        took * CORES_A_PULL * self.sources as u32 / self.cores.max(1) as u32
+    /// Between two pulls from a busy server, which each take this long.
+    fn interval(self, took: Duration) -> Duration {
+        let least = (TIME_A_PULL * self.sources as u32).clamp(INTERVAL_MIN, INTERVAL_MAX);
+        let paced = took * CORES_A_PULL * self.sources as u32 / self.cores.max(1) as u32;
+        // In whole steps, so that sources which are about as slow still share their wake-ups.
+        let steps = paced.min(PACED_MAX).as_micros() / INTERVAL_MIN.as_micros();
+        least.max(INTERVAL_MIN * steps as u32)
     }
 }
 
@@ -95,10 +97,10 @@ impl Source {
         }
         let quiet =
             if was_silent { INTERVAL_MAX } else { now.saturating_sub(self.news_at) / QUIET_RATIO };
-        let (interval, busy) =
-            (pace.least_interval(), pace.interval_for(self.took[0].min(self.took[1])));
-        let steps = (quiet.max(busy).min(INTERVAL_MAX).div_duration_f32(interval) as u32)
-            .clamp(1, GROWTH_MAX);
+        let interval = pace.interval(self.took[0].min(self.took[1]));
+        // An interval that is only long for its pace does not make an idle source's longer still.
+        let idle_max = (pace.interval(Duration::ZERO) * GROWTH_MAX).min(INTERVAL_MAX);
+        let steps = ((quiet.min(idle_max).as_nanos() / interval.as_nanos()) as u32).max(1);
         self.pull_at = match outcome {
             Yield::More => now,
             _ => next_multiple(now, interval * steps),
