@@ -69,6 +69,7 @@ impl Core<'_> {
         while let Some(lane) = self.planner.next_left_lane(&mut scan, &mut shared) {
             if self.attend(lane) {
                 self.figures.takeovers.add(1);
+        oncue_sync::trial::add(8, 1);
                 self.planner.note_stood_in(lane);
                 return true;
             }
@@ -260,10 +261,11 @@ impl Core<'_> {
     /// A send that fails is a loss, which the protocol recovers from.
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
+        oncue_sync::trial::add(7, 1);
         let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmit;
         let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
             self.restore.exit_if_restored();
-            if is_nowhere(to) { Ok(()) } else { self.port.send(now, lane, sealed) }
+            if is_nowhere(to) { Ok(()) } else { self.port.send(now, if oncue_sync::trial::on(64) { self.home } else { lane }, sealed) }
         });
         if let Err(error) = sent {
             self.note_send_error(now, to, &error);

@@ -46,7 +46,7 @@ impl Shared {
         let Some((prefetch, first)) = all.next() else { return };
         let others = all.filter(|it| Arc::ptr_eq(it.0, prefetch)).map(|it| it.1);
         let payloads: SmallVec<[_; 32]> = [first].into_iter().chain(others).collect();
-        if payloads.len() > 1 {
+        if payloads.len() > 1 && !oncue_sync::trial::on(128) {
             // Its handlers will report whatever is wrong.
             let _ = catch_unwind(AssertUnwindSafe(|| prefetch(&payloads)));
         }
@@ -229,6 +229,7 @@ impl Core<'_> {
     }
 
     fn count_start(&self, service: usize, waited: Duration) {
+        oncue_sync::trial::add(6, 1);
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
         self.shared.waits[self.index][service].record(waited.as_nanos() as u64);
