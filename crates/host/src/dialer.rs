@@ -196,6 +196,29 @@ impl Dialer {
             let refuse = |(_, token)| (token, ending().into());
             return finish_at_once(Arc::clone(sink), calls.drain(..).map(refuse).collect());
         }
+        if oncue_sync::trial::on(8) {
+            let mut order = Vec::from_iter(0..calls.len() as u32);
+            let mut starts = calls_left.clone();
+            let mut sum = 0;
+            starts.iter_mut().for_each(|it| { let n = *it; *it = sum; sum += n; });
+            for (at, &lane) in lanes.iter().enumerate() { order[starts[lane]] = at as u32; starts[lane] += 1; }
+            let mut all: Vec<Option<(Call, u64)>> = std::mem::take(calls).into_iter().map(Some).collect();
+            tickets.reserve(self.lanes().min(all.len()));
+            for run in order.chunk_by(|&a, &b| lanes[a as usize] == lanes[b as usize]).flat_map(|it| it.chunks(PIECE_CALLS_MAX)) {
+                let (lane, cancel_id) = (lanes[run[0] as usize], new_cancel_id());
+                tickets.push(Ticket { lane, cancel_id });
+                let mut piece = Piece::new(Arc::clone(sink), Some(cancel_id), run.len());
+                for &at in run {
+                    let (call, token) = all[at as usize].take().unwrap();
+                    piece.push(call, token);
+                    unmade.remove(&token).into_iter().for_each(|make| piece.leave_request(make));
+                }
+                self.post(started_at, lane, piece);
+            }
+            all.clear();
+            *calls = all.into_iter().map(Option::unwrap).collect();
+            return self.awake.note_page(started_at);
+        }
         let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
         tickets.reserve(self.lanes().min(calls.len()));
         for ((call, token), lane) in calls.drain(..).zip(lanes) {

@@ -15,6 +15,7 @@ pub(crate) fn lock_briefly<T>(mutex: &Mutex<T>, spins: usize) -> Option<MutexGua
     (0..spins).find_map(|_| {
         mutex.try_lock().or_else(|| {
             std::hint::spin_loop();
+            if oncue_sync::trial::on(64) { std::hint::spin_loop(); std::hint::spin_loop(); std::hint::spin_loop(); }
             None
         })
     })

@@ -103,7 +103,7 @@ impl Planner {
         scheduler: &Scheduler,
         lanes: &impl Lanes,
     ) -> Option<Scan> {
-        let was_away = std::mem::take(&mut self.was_away) && !oncue_sync::trial::on(4);
+        let was_away = std::mem::take(&mut self.was_away);
         if was_away {
             // Without this, a request would be at the mercy of whatever its own core has started.
             // Beside a handler that is more than brief, a look at every queue costs little.
@@ -112,7 +112,7 @@ impl Planner {
         }
         let is_busy = had_work || lanes.shared_at(self.home) != Time::NEVER;
         let may_leave_it = is_busy && !was_away && !scheduler.is_short_of_cores();
-        let every = if may_leave_it || oncue_sync::trial::on(8) { TAKE_OVER_AFTER } else { IDLE_SCAN_EVERY };
+        let every = if may_leave_it { TAKE_OVER_AFTER } else { IDLE_SCAN_EVERY };
         (now - self.scanned_at >= every).then(|| {
             self.scanned_at = now;
             Scan { now, may_leave_it, lane: self.stood_in_at, remaining: self.lanes }
@@ -123,7 +123,6 @@ impl Planner {
     /// to help with. A scan ends at the first visit that finds work: see [`Self::note_stood_in`].
     pub fn next_left_lane(&mut self, scan: &mut Scan, lanes: &mut impl Lanes) -> Option<usize> {
         let left_for = if scan.may_leave_it { BUSY_TAKE_OVER_AFTER } else { TAKE_OVER_AFTER };
-        let left_for = if oncue_sync::trial::on(16) { 2 * left_for } else { left_for };
         while scan.remaining > 0 {
             scan.remaining -= 1;
             scan.lane = if scan.lane + 1 == self.lanes { 0 } else { scan.lane + 1 };

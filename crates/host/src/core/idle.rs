@@ -52,7 +52,6 @@ impl Core<'_> {
 
     pub(super) fn idle(&mut self) {
         if self.should_poll() || self.urgent_lanes != 0 {
-            if oncue_sync::trial::on(32) { let until = self.meter.now() + Duration::from_micros(3); loop { for _ in 0..32 { std::hint::spin_loop() } if self.meter.lap(super::Spent::Polling) >= until { break } } }
             return;
         }
         let (shared, now) = (self.shared, self.meter.now());

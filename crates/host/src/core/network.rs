@@ -265,7 +265,7 @@ impl Core<'_> {
         let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmit;
         let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
             self.restore.exit_if_restored();
-            if is_nowhere(to) { Ok(()) } else { self.port.send(now, if oncue_sync::trial::on(64) { self.home } else { lane }, sealed) }
+            if is_nowhere(to) { Ok(()) } else { self.port.send(now, lane, sealed) }
         });
         if let Err(error) = sent {
             self.note_send_error(now, to, &error);

@@ -26,7 +26,6 @@ impl Core<'_> {
         if is_busy && now - self.saw_task_at < IDLE_SCAN_EVERY {
             return false;
         }
-        if oncue_sync::trial::on(256) && self.index >= 3 && now - self.saw_task_at < Duration::from_micros(5) { return false; }
         let Some(task) = ready.pop_in_turn() else { return false };
         self.flush(None);
         self.saw_task_at = Time::NEVER;

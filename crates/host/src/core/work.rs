@@ -46,7 +46,7 @@ impl Shared {
         let Some((prefetch, first)) = all.next() else { return };
         let others = all.filter(|it| Arc::ptr_eq(it.0, prefetch)).map(|it| it.1);
         let payloads: SmallVec<[_; 32]> = [first].into_iter().chain(others).collect();
-        if payloads.len() > 1 && !oncue_sync::trial::on(128) {
+        if payloads.len() > 1 {
             // Its handlers will report whatever is wrong.
             let _ = catch_unwind(AssertUnwindSafe(|| prefetch(&payloads)));
         }

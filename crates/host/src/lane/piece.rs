@@ -21,6 +21,8 @@ pub(crate) struct Piece {
 impl Piece {
     pub(crate) fn new(sink: Arc<dyn Sink>, cancel_id: Option<u64>, capacity: usize) -> Self {
         let (calls, untold) = (SmallVec::with_capacity(capacity), Untold::with_capacity(capacity));
+        let calls: SmallVec<[Call; 1]> = calls;
+        if oncue_sync::trial::on(16) && calls.spilled() { (0..(capacity * size_of::<Call>()).min(4096)).step_by(64).for_each(|at| prefetch_to_write(calls.as_ptr().cast::<u8>().wrapping_add(at))); }
         Self { calls, untold, lazy: None, sink, cancel_id }
     }
 

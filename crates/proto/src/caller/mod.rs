@@ -266,14 +266,18 @@ impl<T> Caller<T> {
             call.replicas.prefetch();
             oncue_sync::prefetch(&call.payload[..call.payload.len().min(PREFETCHED_BYTES)]);
         }
+        let runs = || calls.chunk_by(|one, next| one.method == next.method).map(|run| &run[0]);
+        if oncue_sync::trial::on(2) { runs().for_each(|call| call.replicas.origin.prefetch(call.method)); }
         for Call { replicas, first_replica, method, .. } in calls {
             replicas.routes.iter().for_each(|route| oncue_sync::prefetch(&route.lane));
+            if oncue_sync::trial::on(4) { replicas.routes[*first_replica].prefetch_for_answer(); }
             if let Some(session) =
                 self.sessions.of_route(&replicas.routes[*first_replica], method.service)
             {
                 oncue_sync::prefetch(&self.sessions[session]);
             }
         }
+        if oncue_sync::trial::on(2) { runs().for_each(|call| call.replicas.origin.prefetch_further(call.method, self.lane)); }
     }
 
     /// The next call that has ended.

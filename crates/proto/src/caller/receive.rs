@@ -26,7 +26,6 @@ impl<T> Caller<T> {
         // Our incarnation is a nonce: whoever echoes it has heard from this very session. The same
         // goes for the server's that has answered it.
         let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
-        if oncue_sync::trial::on(1) { oncue_sync::prefetch(&self.sessions[key]); }
         let session = &mut self.sessions[key];
         // The nonce is in clear, so any workload that sees our datagrams could echo it.
         if session.callees.is_some_and(|it| !it.admit(session.header.server, header.server)) {
@@ -96,7 +95,7 @@ impl<T> Caller<T> {
             // That may have been about any attempt, so none can be thought to wait for its turn.
             session.newest_heard = session.next_attempt.saturating_sub(1);
         }
-        if !oncue_sync::trial::on(2) && session.mtu.has_unchecked(lost) && self.watch.may_check_mtu(now, session) {
+        if session.mtu.has_unchecked(lost) && self.watch.may_check_mtu(now, session) {
             session.mtu.note_lost(now);
         }
         if session.mtu.owes_probe(now) {

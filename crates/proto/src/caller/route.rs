@@ -227,6 +227,12 @@ impl Route {
         is_loaded
     }
 
+    /// Starts to fetch what an answer of its server will change.
+    pub(super) fn prefetch_for_answer(&self) {
+        oncue_sync::prefetch_to_change(&self.lateness);
+        oncue_sync::prefetch(&self.services);
+    }
+
     /// Its chance of being chosen, over that of a server with no load. It is never zero.
     pub(super) fn weight(&self, now: Time, service: u32) -> f32 {
         if !self.has_news(now) {

@@ -171,7 +171,7 @@ fn take(class: usize) -> Option<Vec<u8>> {
         let taken = local.pop();
         // Another core may have used the next one last, and a locked instruction waits for every
         // write before it.
-        if let Some(next) = local.last() {
+        if let Some(next) = local.last().filter(|_| !oncue_sync::trial::on(32)) {
             let lines = (0..next.capacity().min(PREFETCHED_BYTES_MAX)).step_by(64);
             lines.for_each(|at| prefetch_to_write(next.as_ptr().wrapping_add(at)));
         }

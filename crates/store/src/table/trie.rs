@@ -185,7 +185,7 @@ impl Trie {
     pub(crate) fn prefetch_reads<'a>(keys: impl Iterator<Item = (&'a Self, &'a [u8])>, part: Part) {
         let lines = match part {
             Part::Head => HEAD_LINES,
-            Part::Value => USUAL_LINES,
+            Part::Value => if oncue_sync::trial::on(128) { 4 } else if oncue_sync::trial::on(256) { 20 } else { USUAL_LINES },
         };
         let leaves = Self::walk_together(keys, |_| ());
         let items = leaves.into_iter().flat_map(|(leaf, tag)| leaf.tagged(tag));
