@@ -1,6 +1,7 @@
 //! Puts the store's [`Gate`]s, one for each server, on the host's cores and timers.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -10,24 +11,27 @@ use arc_swap::ArcSwap;
 use oncue::{Client, Shard};
 use oncue_store::gate::{Gate, Sample, Verdict, WRITES_A_PLACE, Want};
 use oncue_sync::plain::{Mutex, MutexGuard};
+use rustc_hash::FxBuildHasher;
 
 use super::pause;
 
 /// Shared by all the sessions of a [`Cache`](crate::Cache). It has only servers that a map named.
 #[derive(Default)]
 pub(super) struct Gates {
-    by_server: ArcSwap<BTreeMap<SocketAddr, Arc<ServerGate>>>,
+    /// In parts, since a first write to a server copies the map, and a page waits for that.
+    by_server: [ArcSwap<BTreeMap<SocketAddr, Arc<ServerGate>>>; 32],
     /// Those that wait at any of them.
     pub(super) crowd: AtomicUsize,
 }
 
 impl Gates {
     pub(super) fn to(&self, address: SocketAddr) -> Arc<ServerGate> {
+        let part = &self.by_server[FxBuildHasher.hash_one(address) as usize % self.by_server.len()];
         loop {
-            if let Some(gate) = self.by_server.load().get(&address) {
+            if let Some(gate) = part.load().get(&address) {
                 return Arc::clone(gate);
             }
-            self.by_server.rcu(|known| {
+            part.rcu(|known| {
                 let mut gates = BTreeMap::clone(known);
                 gates.entry(address).or_default();
                 gates
