@@ -121,14 +121,16 @@ impl Routes {
     pub(super) fn to_read(&self, shard: usize, target: Target) -> Result<Route<'_>, CallError> {
         let place = self.place(shard);
         let shuns_copies = target == Target::Any && place.copy_backoff.is_on(crate::now);
-        self.to(shard, if shuns_copies { Target::VOTERS } else { target }, place.read_server)
+        // To copy the address would read beyond the one line that was fetched.
+        let only = place.read_server.as_ref();
+        self.to(shard, if shuns_copies { Target::VOTERS } else { target }, only)
     }
 
     fn to(
         &self,
         shard: usize,
         target: Target,
-        only: Option<SocketAddr>,
+        only: Option<&SocketAddr>,
     ) -> Result<Route<'_>, CallError> {
         let (routes, place) = (&self.shards[shard], self.place(shard));
         let changes = place.changes.load(Ordering::Acquire);
@@ -191,7 +193,7 @@ impl Ways {
         client: &Client,
         place: &ShardPlace,
         target: Target,
-        only: Option<SocketAddr>,
+        only: Option<&SocketAddr>,
     ) -> Result<&Shard, CallError> {
         match (target, self.usual.get()) {
             (Target::Any, Some(route)) => Ok(route),
@@ -204,11 +206,11 @@ impl Ways {
         client: &Client,
         place: &ShardPlace,
         target: Target,
-        only: Option<SocketAddr>,
+        only: Option<&SocketAddr>,
     ) -> Result<&Shard, CallError> {
         let whereabouts = place.whereabouts.load();
         let addresses = &whereabouts.addresses;
-        let confined = addresses.iter().position(|&address| Some(address) == only);
+        let confined = addresses.iter().position(|address| Some(address) == only);
         let ranks = confined.map_or(target, Target::Only).ranks(addresses.len());
         let preferred = target.preferred().filter(|&it| confined.is_none() && it < addresses.len());
         let cell = match (target, preferred) {
