@@ -266,6 +266,8 @@ impl<T> Caller<T> {
             call.replicas.prefetch();
             oncue_sync::prefetch(&call.payload[..call.payload.len().min(PREFETCHED_BYTES)]);
         }
+        let runs = || calls.chunk_by(|one, next| one.method == next.method).map(|run| &run[0]);
+        runs().for_each(|call| call.replicas.origin.prefetch(call.method));
         for Call { replicas, first_replica, method, .. } in calls {
             replicas.routes.iter().for_each(|route| oncue_sync::prefetch(&route.lane));
             if let Some(session) =
@@ -274,6 +276,7 @@ impl<T> Caller<T> {
                 oncue_sync::prefetch(&self.sessions[session]);
             }
         }
+        runs().for_each(|call| call.replicas.origin.prefetch_further(call.method, self.lane));
     }
 
     /// The next call that has ended.

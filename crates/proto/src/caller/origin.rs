@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use oncue_sync::{prefetch, prefetch_to_change};
 
 use super::Call;
 use super::congestion::Control;
@@ -98,7 +99,24 @@ impl Origin {
     }
 
     pub(super) fn estimate(&self, method: MethodId) -> &Estimate {
-        self.estimates.get(method.service ^ method.method.rotate_left(16))
+        self.estimates.get(key_of(method))
+    }
+
+    /// Starts to fetch what a call of `method` will read here. Other lanes keep changing it.
+    pub(super) fn prefetch(&self, method: MethodId) {
+        prefetch(&self.link);
+        prefetch(&self.settings);
+        prefetch(&self.cutoffs_until_ns);
+        prefetch_to_change(&*self.expected_until_ns);
+        prefetch(&self.congestion);
+        prefetch(&*self.norm);
+        self.estimates.prefetch(key_of(method));
+    }
+
+    /// The same for what [that](Self::prefetch) points to.
+    pub(super) fn prefetch_further(&self, method: MethodId, lane: u8) {
+        self.link.prefetch();
+        self.estimate(method).overload.meter.prefetch_counts(lane.into());
     }
 
     /// What the response to a call of `method` is expected to take on the link.
@@ -262,6 +280,10 @@ impl Estimate {
         self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
         self.owe();
     }
+}
+
+fn key_of(method: MethodId) -> u32 {
+    method.service ^ method.method.rotate_left(16)
 }
 
 /// How far the mean of this many responses moves a running mean.

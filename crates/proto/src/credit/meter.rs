@@ -104,6 +104,13 @@ impl Meter {
         counts[lane % counts.len()][index].fetch_add(calls, Relaxed);
     }
 
+    /// Starts to fetch what `lane` [counts](Self::count) in.
+    pub(crate) fn prefetch_counts(&self, lane: usize) {
+        if let Some(counts) = self.counts.get() {
+            oncue_sync::prefetch_to_change(&*counts[lane % counts.len()]);
+        }
+    }
+
     /// Takes a reading, unless the last is too recent. One of a stall says nothing of the capacity,
     /// and gives no sample. `on_stall` is called if a queue has stood still since the last.
     pub(super) fn sample(
