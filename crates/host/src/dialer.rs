@@ -181,11 +181,10 @@ impl Dialer {
     ) {
         // The round is refused whole, so that must be right for the call that has the most time.
         let Some((latest, _)) = calls.iter().max_by_key(|(call, _)| call.deadline) else { return };
-        let lanes = Vec::from_iter(calls.iter().map(|(call, _)| self.lane_of(call)));
-        let mut calls_left = vec![0; self.lanes()];
-        lanes.iter().for_each(|&lane| calls_left[lane] += 1);
         let started_at = latest.started_at;
-        let used_lanes = || (0..self.lanes()).filter(|&lane| calls_left[lane] > 0);
+        let order = self.order_by_lane(calls);
+        let parts = || order.chunk_by(|one, next| one.0 == next.0);
+        let used_lanes = || parts().map(|part| part[0].0);
         // Each lane's part is ten cache misses, which its locked instructions would take in a row.
         used_lanes().for_each(|lane| self.callers[lane].prefetch_mail(thread_stripe()));
         used_lanes().for_each(|lane| self.duties[lane].prefetch());
@@ -196,30 +195,44 @@ impl Dialer {
             let refuse = |(_, token)| (token, ending().into());
             return finish_at_once(Arc::clone(sink), calls.drain(..).map(refuse).collect());
         }
-        let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
         tickets.reserve(self.lanes().min(calls.len()));
-        for ((call, token), lane) in calls.drain(..).zip(lanes) {
-            if let Some(bytes) = call.bytes_if_too_large() {
-                self.count_unsent([call.method], &Ending::too_large(bytes));
-                let outcome = Ending::too_large(bytes).into();
-                finish_at_once(Arc::clone(sink), vec![(token, outcome)]);
-            } else {
-                let piece = pieces[lane].get_or_insert_with(|| {
-                    let cancel_id = new_cancel_id();
-                    tickets.push(Ticket { lane, cancel_id });
-                    let capacity = PIECE_CALLS_MAX.min(calls_left[lane]);
-                    Piece::new(Arc::clone(sink), Some(cancel_id), capacity)
-                });
-                piece.push(call, token);
-                unmade.remove(&token).into_iter().for_each(|make| piece.leave_request(make));
+        // One lane after another, so that the first are sending while the rest get their calls.
+        let mut left = Vec::from_iter(std::mem::take(calls).into_iter().map(Some));
+        for part in parts().flat_map(|part| part.chunks(PIECE_CALLS_MAX)) {
+            let (lane, cancel_id) = (part[0].0, new_cancel_id());
+            let mut piece = Piece::new(Arc::clone(sink), Some(cancel_id), part.len());
+            for (call, token) in part.iter().filter_map(|&(_, at)| left[at].take()) {
+                if let Some(bytes) = call.bytes_if_too_large() {
+                    self.count_unsent([call.method], &Ending::too_large(bytes));
+                    let outcome = Ending::too_large(bytes).into();
+                    finish_at_once(Arc::clone(sink), vec![(token, outcome)]);
+                } else {
+                    piece.push(call, token);
+                    unmade.remove(&token).into_iter().for_each(|make| piece.leave_request(make));
+                }
             }
-            calls_left[lane] -= 1;
-            let is_ready = |it: &mut Piece| calls_left[lane] == 0 || it.len() == PIECE_CALLS_MAX;
-            if let Some(piece) = pieces[lane].take_if(is_ready) {
+            if piece.len() > 0 {
+                tickets.push(Ticket { lane, cancel_id });
                 self.post(started_at, lane, piece);
             }
         }
+        // None is left. This gives the list's memory back, for the thread's next round.
+        *calls = left.into_iter().map_while(|call| call).collect();
         self.awake.note_page(started_at);
+    }
+
+    /// Each call's lane and its place in `calls`, in that order. It counts, and compares none.
+    fn order_by_lane(&self, calls: &[(Call, u64)]) -> Vec<(usize, usize)> {
+        let lanes = Vec::from_iter(calls.iter().map(|(call, _)| self.lane_of(call)));
+        let mut next = vec![0; self.lanes() + 1];
+        lanes.iter().for_each(|&lane| next[lane + 1] += 1);
+        (1..self.lanes()).for_each(|lane| next[lane] += next[lane - 1]);
+        let mut order = vec![(0, 0); calls.len()];
+        for (at, lane) in lanes.into_iter().enumerate() {
+            order[next[lane]] = (lane, at);
+            next[lane] += 1;
+        }
+        order
     }
 
     /// This bounds how long after its deadline a flood can make an outcome. The highest priority is

@@ -32,7 +32,7 @@ impl Piece {
     pub(crate) fn push(&mut self, call: Call, token: u64) {
         self.untold.push(Some((token, call.deadline)));
         self.calls.push(call);
-        // Another core last used this memory, and other pieces are pushed to before it is needed.
+        // Another core last used this memory.
         if self.calls.len() < self.calls.capacity() {
             let next = self.calls.as_ptr_range().end.cast::<u8>();
             [64, size_of::<Call>()]
