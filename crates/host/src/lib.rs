@@ -62,7 +62,7 @@ pub use handler::{Divided, Handler, Hosted, Poller, Prefetch, Request, Started, 
 pub use lane::{MakeRequest, finish_at_once, make_request};
 pub use method_names::{MethodName, method_name, name_method};
 pub use notes::{Listener, Messenger};
-pub use os::{fresh_salt, now, pin_to, unsent_bytes};
+pub use os::{fresh_salt, now, pin_to, unsent_bytes, wake_promptly};
 pub use outcome::{CallError, ErrorKind, Outcome, Sink, Unanswered};
 pub use reactor::Reactor;
 pub use restore::machine_generation;

@@ -60,7 +60,7 @@ pub use oncue_host::{
     StreamStats, Task, Times, Unanswered, machine_generation, now,
 };
 #[doc(hidden)]
-pub use oncue_host::{Prefetch, is_nowhere, is_on_a_core, wake_after_turn};
+pub use oncue_host::{Prefetch, is_nowhere, is_on_a_core, wake_after_turn, wake_promptly};
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,
     UnknownChoice,

@@ -62,6 +62,7 @@ impl Worker {
         snapshots: &Sender<SnapshotWork>,
         host: &Messenger,
     ) {
+        go_first();
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
@@ -218,6 +219,16 @@ fn rest_if_due(working_since: &Cell<Instant>) {
     if worked >= SNAPSHOT_STINTS.start {
         working_since.set(Instant::now());
     }
+}
+
+/// Lets this thread take a CPU from the others as soon as it wakes. A flush sleeps two or three
+/// times, and a write waits for three servers' flushes, so most writes would otherwise meet a busy
+/// CPU. See journal/prompt-log.md.
+fn go_first() {
+    // Both only save time, so a failure does not matter.
+    let _ = oncue::wake_promptly();
+    // With an equal share it often has to wait all the same. This needs `RLIMIT_NICE`.
+    let _ = rustix::process::nice(-10);
 }
 
 /// Lets the engine and the log's thread take this thread's CPU as soon as they wake. It keeps a

@@ -10,6 +10,7 @@ mod route_mtu;
 mod salt;
 mod socket;
 mod stamps;
+mod time_slice;
 mod vmclock;
 
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub(crate) use self::route_mtu::RouteMtus;
 pub use self::salt::fresh_salt;
 pub(crate) use self::socket::bind_lanes;
 pub(crate) use self::stamps::{Clocks, Emptied};
+pub use self::time_slice::wake_promptly;
 pub(crate) use self::vmclock::map_restore_counter;
 
 /// The monotonic clock. Readings can be compared between the processes of one machine.
