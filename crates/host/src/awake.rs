@@ -1,4 +1,5 @@
-//! Keeps the CPUs on which an application makes its pages from halting while pages keep coming.
+//! Keeps the CPUs on which an application makes its pages from halting while pages keep coming, and
+//! likewise that of a store's log.
 //!
 //! A page's task is woken twice, to start and to take its answers, and a halted CPU is slow to run
 //! it, most of all in a virtual machine. So a *spinner* occupies that CPU under `SCHED_IDLE`. The
@@ -72,12 +73,17 @@ impl Awake {
 
     /// Notes that this thread has sent a page.
     pub(crate) fn note_page(&self, now: Time) {
+        self.keep_this_cpu(now, LINGER);
+    }
+
+    /// Keeps this thread's CPU awake for at least so long, if it may.
+    pub(crate) fn keep_this_cpu(&self, now: Time, time: Duration) {
         let Some(cpu) = self.cpu_to_keep(now) else { return };
         let is_here = |it: &&Spinner| it.order.cpu.load(Relaxed) == cpu;
         let is_free = |it: &&Spinner| it.order.until_ns.load(Relaxed) <= now.as_nanos();
         let spinners = || self.spinners.iter();
         if let Some(spinner) = spinners().find(is_here).or_else(|| spinners().find(is_free)) {
-            spinner.spin(cpu, now + LINGER);
+            spinner.spin(cpu, now + time);
         }
     }
 }
@@ -85,7 +91,7 @@ impl Awake {
 impl Spinner {
     fn spin(&self, cpu: usize, until: Time) {
         self.order.cpu.store(cpu, Relaxed);
-        self.order.until_ns.store(until.as_nanos(), Relaxed);
+        self.order.until_ns.fetch_max(until.as_nanos(), Relaxed);
         let start = || {
             let order = Arc::clone(&self.order);
             let run = move || order.follow().inspect_err(warn);

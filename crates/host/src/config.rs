@@ -97,7 +97,7 @@ pub struct Config {
     /// The cores for services and transport together.
     pub cores: Cores,
     /// Whether a host that is polling on [pinned](Cores::Pinned) cores also keeps the CPUs that
-    /// pages are sent from awake, and lets a store's log poll for writes. It never does under a
+    /// pages are sent from awake, and those that a store's log runs on. It never does under a
     /// CPU quota. Turn this off if other containers need those CPUs' idle time.
     pub keep_callers_awake: bool,
     /// How datagrams reach them. Hosts need not agree.

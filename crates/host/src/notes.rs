@@ -2,6 +2,7 @@
 //! sending does.
 
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use oncue_proto::{Note, Replicas, Transmit};
@@ -51,15 +52,15 @@ impl Messenger {
         self.dialer.lanes()
     }
 
-    /// Whether this thread should wait for work awake: the host is polling on other CPUs, and
+    /// Keeps this thread's CPU from halting for so long, if the host is polling on other CPUs and
     /// [may keep more awake](crate::Config::keep_callers_awake).
-    pub fn may_spin_here(&self) -> bool {
-        self.dialer.awake.cpu_to_keep(os::now()).is_some()
+    pub fn keep_cpu_awake(&self, time: Duration) {
+        self.dialer.awake.keep_this_cpu(os::now(), time);
     }
 
-    /// The host's cores, if they are polling as [`Self::may_spin_here`] requires.
+    /// The host's cores, if they are polling as [`Self::keep_cpu_awake`] requires.
     pub fn polling_cores(&self) -> Option<Executor> {
-        self.may_spin_here().then(|| Executor(Arc::clone(&self.dialer)))
+        self.dialer.awake.cpu_to_keep(os::now()).map(|_| Executor(Arc::clone(&self.dialer)))
     }
 
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.

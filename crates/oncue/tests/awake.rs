@@ -88,6 +88,26 @@ fn a_callers_cpu_stays_awake_only_while_pages_keep_coming() {
     wait_until("the spinner has ended", || spinners(STATE).is_empty());
 }
 
+/// As the thread of a store's log does.
+#[test]
+fn a_thread_that_makes_no_pages_can_have_its_cpu_kept_awake_for_a_while() {
+    let cpus = allowed_cpus();
+    let has_quota = thread::available_parallelism().unwrap().get() < cpus.len();
+    if cpus.len() < 2 || has_quota || !is_in_own_process() {
+        return;
+    }
+    let builder = Builder::new(pinned(cpus[0]));
+    let messenger = builder.0.client().messenger().unwrap();
+    wait_until("that CPU is kept awake at the lowest priority", || {
+        // These only give the host its load.
+        (0..10).for_each(|_| builder.make_page_on(cpus[0]));
+        oncue_host::pin_to([cpus[1]]).unwrap();
+        messenger.keep_cpu_awake(Duration::from_secs(1));
+        [STATE, CPU, POLICY].map(spinners) == [["R"], [&cpus[1].to_string()], [SCHED_IDLE]]
+    });
+    wait_until("the spinner sleeps", || spinners(STATE) == ["S"]);
+}
+
 #[test]
 fn nothing_spins_on_floating_cores_on_the_hosts_own_or_when_turned_off() {
     if allowed_cpus().len() >= 2 && is_in_own_process() {

@@ -87,7 +87,6 @@ mod services;
 mod shared;
 mod slot;
 mod slots;
-mod spinner;
 mod status;
 pub(crate) mod tenure;
 mod turned_away;
@@ -238,7 +237,10 @@ impl Server {
         let host = links::messenger_of(&self.client)?;
         let worker = Worker { shared: Arc::clone(&shared), disk };
         let [flusher, snapshotter, tidier] = [(); 3].map(|()| worker.clone());
-        self.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
+        self.spawn("store-timers", move || {
+            workers::go_first();
+            shared.driver.keep_time(|| shared.is_stopping());
+        })?;
         self.spawn("store-log", move || flusher.flush_log(&save_queue, &snapshots, &host))?;
         self.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         self.spawn("store-tidy", move || tidier.tidy(&retired_queue))

@@ -18,7 +18,6 @@ use super::fatal::{exit_if_disk_failed, naming};
 use super::inbox::Order;
 use super::shared::Shared;
 use super::slot::Slot;
-use super::spinner::Spinner;
 
 const WRITE_RETRY: Duration = Duration::from_millis(100);
 /// A write that takes longer counts as blocked. By then the replicas have stopped taking entries.
@@ -30,6 +29,9 @@ const TIDY_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) const RETIRED_MAX: usize = 1 << 14;
 /// Saves are gathered into one flush up to about this much.
 const FLUSH_BYTES_MAX: usize = 8 << 20;
+/// A CPU that has halted takes as long to wake as a fast disk takes to write. A server with fewer
+/// saves than this allows for has too few writes for them to matter among its calls.
+const AWAKE_AFTER_SAVE: Duration = Duration::from_millis(10);
 
 /// Memory for the tidying thread to free.
 pub(super) enum Retired {
@@ -76,9 +78,8 @@ impl Worker {
             }
             errand.run(host.polling_cores(), move || shared.driver.visit());
         };
-        let mut spinner = Spinner::default();
-        let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
-        while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
+        for mut saves in queue {
+            host.keep_cpu_awake(AWAKE_AFTER_SAVE);
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
                 && let Ok(more) = queue.try_recv()
@@ -221,10 +222,10 @@ fn rest_if_due(working_since: &Cell<Instant>) {
     }
 }
 
-/// Lets this thread take a CPU from the others as soon as it wakes. A flush sleeps two or three
-/// times, and a write waits for three servers' flushes, so most writes would otherwise meet a busy
-/// CPU. See journal/prompt-log.md.
-fn go_first() {
+/// Lets this thread take a CPU from the others as soon as it wakes. It is for those that writes wait
+/// for, and that run briefly: a flush sleeps two or three times, and a write waits for three
+/// servers' flushes, so most writes would meet a busy CPU. See journal/prompt-log.md.
+pub(super) fn go_first() {
     // Both only save time, so a failure does not matter.
     let _ = oncue::wake_promptly();
     // With an equal share it often has to wait all the same. This needs `RLIMIT_NICE`.
@@ -236,4 +237,39 @@ fn go_first() {
 pub(super) fn give_way() {
     // On Linux this is a setting of the thread. It only saves time, so a failure does not matter.
     let _ = rustix::process::nice(10);
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue::{Config, Host};
+    use oncue_testing::wait_until;
+
+    use super::*;
+    use crate::{Server, ServerConfig, ServerEntry, ShardMap};
+
+    /// Whether some thread of that name has this niceness, which is field 19 of its `stat`.
+    fn has_niceness(name: &str, niceness: i32) -> bool {
+        let niceness_of = |thread: PathBuf| {
+            let stat = std::fs::read_to_string(thread.join("stat")).ok()?;
+            stat.split_once(&format!("({name}) "))?.1.split(' ').nth(19 - 3)?.parse().ok()
+        };
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        threads.map(|it| niceness_of(it.path())).any(|it| it == Some(niceness))
+    }
+
+    #[test]
+    fn the_log_and_the_timers_go_before_the_engines_where_that_is_allowed() {
+        let usual = rustix::process::nice(0).unwrap();
+        let raised = thread::spawn(|| rustix::process::nice(-10)).join().unwrap().unwrap_or(usual);
+        let binding = Host::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap();
+        let map = ShardMap::spread(vec![ServerEntry::new("s0", binding.address())], &["test"], 1);
+        let (folder, memory) = (tempfile::tempdir(), tempfile::tempdir_in("/dev/shm"));
+        let (folder, memory) = (folder.unwrap(), memory.unwrap());
+        let mut config = ServerConfig::new(map, "s0", folder.path().join("s0"));
+        config.memory_dir = memory.path().into();
+        let _server = Server::start(config, binding.client()).unwrap();
+        for (name, niceness) in [("log", raised), ("timers", raised), ("engine", usual)] {
+            wait_until(name, || has_niceness(&format!("store-{name}"), niceness));
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! One-way messages, for the store's replication. They bypass grants and the scheduler, so they
 //! are not part of the API.
 
+use std::time::Duration;
+
 use oncue_host::Listener;
 
 use super::link::Link;
@@ -20,9 +22,9 @@ impl Client {
 }
 
 impl Messenger {
-    /// See [`oncue_host::Messenger::may_spin_here`].
-    pub fn may_spin_here(&self) -> bool {
-        self.0.may_spin_here()
+    /// See [`oncue_host::Messenger::keep_cpu_awake`].
+    pub fn keep_cpu_awake(&self, time: Duration) {
+        self.0.keep_cpu_awake(time);
     }
 
     /// See [`oncue_host::Messenger::polling_cores`].
