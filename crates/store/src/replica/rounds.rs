@@ -18,6 +18,9 @@ use crate::{Refusal, Time};
 const ROUNDS_UNDER_WAY_MAX: usize = 2;
 /// Each round is a message to each follower, so beyond this many, writes gather again.
 const LIGHT_WRITES_MAX: usize = 4;
+/// Once that many wait, a shard that keeps up may start this many rounds in the time of one.
+/// See journal/many-writes.md.
+const ROUNDS_A_ROUND_TIME: u32 = 6;
 /// As in the transport, this part of a request's time is kept for its answer to arrive in.
 const ANSWER_TIME_DIVISOR: u32 = 8;
 /// Looking for requests that are late means reading the whole line, so it is not done more often.
@@ -117,6 +120,19 @@ impl Rounds {
             && self.bytes_under_way() + waiting.sum::<usize>() < BYTES_MIN
     }
 
+    /// Whether enough has gathered to pay for another round beside those under way. They are spread
+    /// over the time that one takes, so the slower anything is, the more each holds.
+    fn has_gathered(&self, now: Time) -> bool {
+        let Some((first, last)) = self.under_way.front().zip(self.under_way.back()) else {
+            return true;
+        };
+        let round_time = self.window.round_time().max(now.saturating_sub(first.started_at));
+        self.backlog.is_none()
+            && self.line.len() >= LIGHT_WRITES_MAX
+            && last.started_at + round_time / ROUNDS_A_ROUND_TIME <= now
+            && self.bytes_under_way() < self.window.bytes()
+    }
+
     fn is_overloaded(&self, now: Time) -> bool {
         self.backlog.is_some_and(|it| it.has_made_late && it.since + OVERLOAD_TIME <= now)
     }
@@ -213,19 +229,22 @@ impl Replica {
     }
 
     /// A round goes when the last is committed, or flushed here: so the disk does not idle while
-    /// answers travel, and a slow disk of the leader's own holds nothing up. Under a light load it
-    /// goes at once, or a write would wait for the leader's disk and then for the followers'.
+    /// answers travel, and a slow disk of the leader's own holds nothing up. Short of a backlog it
+    /// goes sooner, or a write would wait for the leader's disk and then for the followers'.
     fn is_round_due(&self) -> bool {
         let under_way = &self.rounds.under_way;
         let has_room =
             || under_way.len() < ROUNDS_UNDER_WAY_MAX || self.rounds.bytes_under_way() < BYTES_MIN;
         // A slow leader judges the other disks by how they keep up with its own flushes.
-        let is_light =
-            || self.rounds.is_light() && !self.is_disk_stalled() && !self.was_disk_slow();
+        let goes_sooner = || {
+            (self.rounds.is_light() || self.rounds.has_gathered(self.now))
+                && !self.is_disk_stalled()
+                && !self.was_disk_slow()
+        };
         !self.rounds.line.is_empty()
             && self.leads()
             && self.node.raft.lead_transferee.is_none()
-            && (under_way.is_empty() || self.is_flushed() && has_room() || is_light())
+            && (under_way.is_empty() || self.is_flushed() && has_room() || goes_sooner())
     }
 
     /// The library sends one message for each proposal, so each holds what fits in one.

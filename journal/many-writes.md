@@ -1,0 +1,1 @@
+# Sixty thousand writes a second
