@@ -274,13 +274,14 @@ impl Replica {
         }
     }
 
-    /// Whether an envelope only tells of a commit, as an append among the next outputs does too.
+    /// Whether one of the next outputs says all that this envelope does.
     pub(crate) fn is_about_to_repeat(&self, to: Member, envelope: &Envelope) -> bool {
         let repeats = |output: &Output| match output {
-            Output::Send(member, next) => *member == to && next.is_append(),
+            Output::Send(member, next) => *member == to && next.covers(envelope),
             _ => false,
         };
-        envelope.can_wait() && self.outputs.iter().any(repeats)
+        (envelope.can_wait() || envelope.acknowledged().is_some())
+            && self.outputs.iter().any(repeats)
     }
 
     /// Turns one of the library's messages into a letter, unless it must not or need not be sent.

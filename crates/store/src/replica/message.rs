@@ -72,14 +72,22 @@ impl Envelope {
         matches!(self.body, Body::ChunkTaken { next: Some(_), .. })
     }
 
-    /// The entry up to which it says that its sender has the leader's log, with the leader's term.
+    /// The leader's term, and the index up to which it says that its sender has that one's log.
     pub(super) fn acknowledged(&self) -> Option<(u64, u64)> {
         let Body::Raft(message) = &self.body else { return None };
         Some((message.term, message.acknowledged()?))
     }
 
-    pub(super) fn is_append(&self) -> bool {
-        matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append)
+    /// Whether it makes an `earlier` one to the same replica needless. An append tells of commits
+    /// too, and one flush often ends the wait of several acknowledgements.
+    pub(super) fn covers(&self, earlier: &Self) -> bool {
+        match earlier.acknowledged() {
+            Some(earlier) => self.acknowledged() >= Some(earlier),
+            None => {
+                earlier.can_wait()
+                    && matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append)
+            }
+        }
     }
 
     /// Whether it brings no more than the news of a commit, for which no write waits.
