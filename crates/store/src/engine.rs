@@ -150,7 +150,7 @@ pub struct Engine<Waiter> {
     residents: BTreeMap<usize, Resident<Waiter>>,
     /// The slots of those that have had an input since they last advanced, or whose time has come.
     stirred: VecDeque<usize>,
-    /// Those of them that have had an input since they last [replicated](Self::replicate).
+    /// The slots of those that have been stirred since the last [`Engine::replicate`].
     fresh: Vec<usize>,
     /// When each wants to advance, and its slot.
     timers: BTreeSet<(Time, usize)>,
@@ -315,8 +315,9 @@ impl<Waiter> Engine<Waiter> {
     /// their way before [`advance`](Self::advance) has them travel while it applies entries.
     pub fn replicate(&mut self, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
         for slot in self.fresh.drain(..) {
-            let Some(resident) = self.residents.get_mut(&slot) else { continue };
+            let resident = self.residents.get_mut(&slot).expect("one that goes is taken out");
             resident.is_fresh = false;
+            // Advancing has done all that this would.
             if !resident.is_stirred {
                 continue;
             }
@@ -399,8 +400,14 @@ impl<Waiter> Engine<Waiter> {
         garbage.for_each(|table| server.retire(table));
         if resident.is_gone() {
             self.residents.remove(&slot);
+            self.fresh.retain(|&other| other != slot);
             server.note_gone(slot);
         }
+    }
+
+    /// Whether a replica has had an input since it last advanced.
+    pub fn is_stirred(&self) -> bool {
+        !self.stirred.is_empty()
     }
 
     /// When it next wants to advance.

@@ -34,14 +34,16 @@ use super::workers::Retired;
 /// A fuller inbox is left to the engine's own thread.
 const VISITED_BYTES_MAX: usize = 32 << 10;
 const STAGED_MAX: usize = 256;
-/// How long the engine goes on with its replicas while an input waits.
-const LOOK_INTERVAL: Duration = Duration::from_micros(100);
+/// How long the engine goes on applying while news waits, for which other servers and the disk do.
+const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 
 /// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
     number: usize,
     /// Its last turn ended before the applying, so that the links could send meanwhile.
     has_yielded: bool,
+    /// How many replicas its last turn has left to advance. They go before any that have done so.
+    lined_up: usize,
     shared: Arc<Shared>,
     replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
@@ -64,10 +66,11 @@ impl Driven for Engine {
         let is_awaited = self.replicas.outgoing().is_pressing();
         self.outlets.send_saves();
         self.has_yielded = is_awaited && !self.has_yielded;
-        if self.has_yielded {
-            self.shared.driver.notify(self.number);
-        } else {
+        if !self.has_yielded {
             self.advance(crate::now());
+        }
+        if self.has_yielded || self.replicas.is_stirred() {
+            self.shared.driver.notify(self.number);
         }
         self.outlets.send(std::mem::take(self.replicas.outgoing()));
         if !self.replicas.rebuffs().is_empty()
@@ -118,6 +121,7 @@ impl Engine {
         let mut engine = Self {
             number,
             has_yielded: false,
+            lined_up: 0,
             outlets: Outlets::new(Arc::clone(&shared), queues),
             shared,
             replicas,
@@ -324,14 +328,19 @@ impl Engine {
         }
     }
 
-    fn advance(&mut self, mut now: Time) {
+    /// Lets the replicas act one by one, until all have or news has waited long enough.
+    fn advance(&mut self, now: Time) {
         let conditions = self.conditions();
-        for _ in 0..self.replicas.line_up(now) {
+        if self.lined_up == 0 {
+            self.lined_up = self.replicas.line_up(now);
+        }
+        while self.lined_up > 0 {
+            self.lined_up -= 1;
             self.replicas.advance_next(&conditions, &mut self.outlets, now);
-            // A turn of many replicas is long, so the writes that come meanwhile are taken in.
-            if self.inbox().inputs.len() > 0 && crate::now() > now + LOOK_INTERVAL {
-                self.take_news();
-                now = crate::now();
+            let Inbox { inputs, orders, .. } = self.inbox();
+            let has_news = || inputs.len() > 0 || !orders.is_empty();
+            if self.lined_up > 0 && has_news() && crate::now() > now + LOOK_INTERVAL {
+                break;
             }
         }
         self.outlets.send_saves();
