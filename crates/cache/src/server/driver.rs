@@ -21,8 +21,9 @@ use oncue_sync::thread::{self, Thread};
 /// own takes three passes: in through the links, out through them, and applying.
 const PASSES_MAX: usize = 8;
 const VISIT_TIME_MAX: Duration = Duration::from_micros(600);
-/// Some small inputs are costly, such as an append to a large value. A turn longer than this is
-/// paid for by [`REST_FACTOR`] times as long without one, so visitors spend little time in those.
+/// Some small inputs are costly, such as an append to a large value. What a visitor's turn takes
+/// beyond this is paid for by [`REST_FACTOR`] times as long without one, so they spend little time
+/// in those. An ordinary load makes many turns that are a little longer.
 const SHORT_TURN_MAX: Duration = Duration::from_micros(300);
 const REST_FACTOR: u32 = 10;
 /// Visitors stay away only once more than this is owed. A lone long turn was mostly just preempted,
@@ -156,8 +157,15 @@ impl Driver {
         let Some(mut guard) = machine.driven.try_lock() else { return false };
         let visits = Time::from_nanos(machine.visits_from_ns.load(Relaxed))..leave_at;
         let mut driven = guard.as_deref_mut().filter(|it| !it.is_swamped());
-        if let Some(driven) = driven.take_if(|_| visits.contains(&crate::now())) {
+        let started_at = crate::now();
+        if let Some(driven) = driven.take_if(|_| visits.contains(&started_at)) {
             self.take_turn(machine, driven);
+            // The own thread's turns do not count. They are long because it waits for a CPU, and
+            // would keep the visitors away for good.
+            if let Some(excess) = crate::now().checked_sub(started_at + SHORT_TURN_MAX) {
+                let visits_from = visits_after(visits.start, started_at, excess);
+                machine.visits_from_ns.store(nanoseconds(visits_from), Relaxed);
+            }
             drop(guard);
         } else {
             machine.has_news.swap(false, SeqCst);
@@ -172,14 +180,7 @@ impl Driver {
 
     fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven) {
         machine.has_news.swap(false, SeqCst);
-        let started_at = crate::now();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
-        let took = crate::now().saturating_sub(started_at);
-        if took > SHORT_TURN_MAX {
-            let was_from = Time::from_nanos(machine.visits_from_ns.load(Relaxed));
-            let visits_from = visits_after(was_from, started_at, took);
-            machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
-        }
         machine.due_at_ns.store(due_at_ns, SeqCst);
         if due_at_ns < self.alarm_at_ns.load(SeqCst) {
             wake(&self.timekeeper);
@@ -188,9 +189,9 @@ impl Driver {
 }
 
 /// From when a machine may be visited after a long turn, if that `was_from` before it.
-fn visits_after(was_from: Time, started_at: Time, took: Duration) -> Time {
+fn visits_after(was_from: Time, started_at: Time, excess: Duration) -> Time {
     let paid_to = was_from.clamp(started_at.saturating_sub(REST_OWED_MAX), started_at);
-    paid_to + took + REST_MAX.min(took * REST_FACTOR)
+    paid_to + excess + REST_MAX.min(excess * REST_FACTOR)
 }
 
 fn wake(thread: &OnceLock<Thread>) {
@@ -342,14 +343,23 @@ mod tests {
         assert_eq!([12, 2].map(visited_of_1000), [(1000, true), (6, false)]);
     }
 
+    /// With no thread of its own, a machine has only the turns that the test gives it.
     #[test]
-    fn a_visitor_takes_the_turn_itself_but_not_just_after_a_long_one() {
-        driving(|driver, counts| {
-            wait_until("a visitor takes a turn", || bring(driver, counts));
-            let started_at = crate::now();
-            counts.turn_ms.store(100, SeqCst);
-            bring(driver, counts);
-            assert!(!bring(driver, counts) || crate::now() > started_at + REST_MAX);
-        });
+    fn a_visitor_takes_the_turn_itself_but_not_just_after_a_long_one_of_a_visitor() {
+        let (driver, counts) = (Driver::new(1), Arc::<Counts>::default());
+        let machine = &driver.machines[0];
+        *machine.driven.lock() = Some(Box::new(Arc::clone(&counts)));
+        let is_visited = || {
+            let number = counts.brought.fetch_add(1, SeqCst) + 1;
+            driver.attend(machine, Time::MAX);
+            counts.seen.load(SeqCst) == number
+        };
+        counts.turn_ms.store(110, SeqCst);
+        driver.take_turn(machine, &mut Arc::clone(&counts));
+
+        let started_at = crate::now();
+        counts.turn_ms.store(110, SeqCst);
+        assert!(is_visited());
+        assert!(!is_visited() || crate::now() > started_at + REST_MAX);
     }
 }
