@@ -34,8 +34,12 @@ use super::workers::Retired;
 /// A fuller inbox is left to the engine's own thread.
 const VISITED_BYTES_MAX: usize = 32 << 10;
 const STAGED_MAX: usize = 256;
-/// How long the engine goes on applying while news waits, for which other servers and the disk do.
+/// How long the engine goes on with its replicas while news waits.
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+/// With so few replicas in line it then ends its turn, since other servers and the disk wait for
+/// what the news brings. More show that it is short of CPU, so it only takes the news in: each turn
+/// costs messages and a flush. See journal/many-writes.md.
+const SHORT_LINE_MAX: usize = 4;
 
 /// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
@@ -328,19 +332,23 @@ impl Engine {
         }
     }
 
-    /// Lets the replicas act one by one, until all have or news has waited long enough.
-    fn advance(&mut self, now: Time) {
+    /// Lets the replicas act one by one, and sees to the news that comes meanwhile.
+    fn advance(&mut self, mut now: Time) {
         let conditions = self.conditions();
-        if self.lined_up == 0 {
-            self.lined_up = self.replicas.line_up(now);
-        }
-        while self.lined_up > 0 {
-            self.lined_up -= 1;
+        let count = match std::mem::take(&mut self.lined_up) {
+            0 => self.replicas.line_up(now),
+            left => left,
+        };
+        for left in (0..count).rev() {
             self.replicas.advance_next(&conditions, &mut self.outlets, now);
             let Inbox { inputs, orders, .. } = self.inbox();
-            let has_news = || inputs.len() > 0 || !orders.is_empty();
-            if self.lined_up > 0 && has_news() && crate::now() > now + LOOK_INTERVAL {
-                break;
+            if (inputs.len() > 0 || !orders.is_empty()) && crate::now() > now + LOOK_INTERVAL {
+                if count <= SHORT_LINE_MAX {
+                    self.lined_up = left;
+                    break;
+                }
+                self.take_news();
+                now = crate::now();
             }
         }
         self.outlets.send_saves();
