@@ -9,6 +9,7 @@ use oncue::{Buffer, Outcome, RawMethod, Sink, Time};
 use oncue_store::link::{QUESTION_TIME, TICK};
 use oncue_store::{Reading, failover};
 
+use super::first_looks::Looks;
 use super::once::once;
 use super::open_attempts::Replica;
 use super::pause;
@@ -30,7 +31,7 @@ impl Routes {
         drop(attempts);
         self.call_once(replica, call, deadline, (self.clone(), key as u64));
         if needs_timer {
-            self.set_timer();
+            self.cache.first_looks.add(Arc::downgrade(self) as _, &self.client);
         }
     }
 
@@ -105,6 +106,12 @@ impl Routes {
         for then in ended {
             let _ = catch_unwind(AssertUnwindSafe(|| then(Outcome::Timeout)));
         }
+    }
+}
+
+impl Looks for Routes {
+    fn look(self: Arc<Self>) {
+        self.ask_about_silences();
     }
 }
 

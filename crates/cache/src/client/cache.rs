@@ -8,6 +8,7 @@ use std::time::Duration;
 use oncue::{TIMEOUT_MAX, Time};
 use oncue_sync::plain::Mutex;
 
+use super::first_looks::FirstLooks;
 use super::gates::Gates;
 use super::locality::{Locality, ReadOrder, Readers};
 use super::pause;
@@ -31,6 +32,7 @@ pub struct Cache {
     pub(super) gates: Arc<Gates>,
     /// Those of linearizable reads. They take less time than writes, so are judged apart.
     pub(super) barrier_gates: Arc<Gates>,
+    pub(super) first_looks: Arc<FirstLooks>,
     pub(super) answered_at_caller: Arc<AtomicU64>,
     /// That of its last map, which decides what writes say of how long they have waited.
     format: Arc<AtomicU32>,
@@ -116,6 +118,7 @@ impl Cache {
             reads: Arc::new(reads),
             gates: Arc::default(),
             barrier_gates: Arc::default(),
+            first_looks: Arc::default(),
             answered_at_caller: Arc::default(),
             format: Arc::new(map.format().into()),
             timeouts: None,

@@ -5,6 +5,7 @@ mod attempts;
 mod barrier;
 mod batch;
 mod cache;
+mod first_looks;
 mod gates;
 mod hot;
 mod hot_keys;
