@@ -1,7 +1,7 @@
 //! One timer for all of a cache's sessions, which has each look at its attempts for the first time.
 //!
 //! Most sessions make one write now and then, and that has ended by its first look. A timer of its
-//! own would be a fifth of what it costs its caller. See journal/many-writes.md.
+//! own would be a sixth of the client's work on it. See journal/many-writes.md.
 
 use std::mem::{replace, take};
 use std::sync::{Arc, Weak};

@@ -432,3 +432,30 @@ impl Replica {
         self.progress_of(rank).state == ProgressState::Replicate
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, Recovery, Roster, Settings, Table};
+
+    #[test]
+    fn only_a_later_acknowledgement_to_the_same_leader_makes_one_needless() {
+        let (roster, initial, limits) = (Roster::founding(0..3), Table::new(1), Limits::default());
+        let member = roster.members[0];
+        let settings = Settings { rank: 0, replicas: 3, member, roster, initial, limits };
+        let mut replica = Replica::new(Recovery::new(settings, None, None), 1, Time::ZERO);
+        replica.outputs.clear();
+        let answers = [(1, 5, false), (1, 7, false), (2, 9, false), (1, 9, true), (1, 6, false)];
+        for (to, index, reject) in answers {
+            let msg_type = MessageType::MsgAppendResponse;
+            let answer = Message { msg_type, term: 1, index, reject, ..Message::default() };
+            let body = Body::Raft(RaftMessage::from_library(answer).unwrap());
+            replica.post_to(roster.members[to], None, body);
+        }
+        let mut are_needless = Vec::new();
+        while let Some(Output::Send(to, envelope)) = replica.poll_output() {
+            are_needless.push(replica.is_about_to_repeat(to, &envelope));
+        }
+        assert_eq!(are_needless, [true, false, false, false, false]);
+    }
+}

@@ -65,6 +65,19 @@ fn disks_that_turn_slow_make_rounds_larger_and_not_fewer_writes() {
     }
 }
 
+/// The slowest disk costs a write one and a half flushes, and the hops and the applying about
+/// 300 µs. Waiting for an earlier round would add 350.
+#[test]
+fn a_busy_shards_write_waits_for_no_earlier_round() {
+    let mut shard = Shard::start(Costs { apply: Duration::from_micros(12), ..FAST });
+    for (server, flush_us) in shard.servers.iter_mut().zip([300, 500, 550]) {
+        server.costs.flush = Duration::from_micros(flush_us);
+    }
+    let tally = shard.run(40_000, SECOND / 4);
+    assert_eq!(tally.saved, tally.offered);
+    assert!(tally.saving_time / tally.saved < Duration::from_micros(1_300), "{tally:?}");
+}
+
 #[test]
 fn one_slow_disk_or_follower_costs_no_write() {
     let slow_disk = Costs { flush: Duration::from_millis(50), ..FAST };

@@ -21,6 +21,8 @@ pub(crate) struct Tally {
     pub(crate) offered: u32,
     pub(crate) saved: u32,
     pub(crate) saved_within_10_ms: u32,
+    /// What those that were saved took in all, on the simulated clock.
+    pub(crate) saving_time: Duration,
     pub(crate) busy: u32,
     pub(crate) timeouts: u32,
     pub(crate) attempts: u32,
@@ -168,6 +170,7 @@ impl Shard {
             match ending {
                 Ending::Saved(_) => {
                     self.tally.saved += 1;
+                    self.tally.saving_time += self.now - made_at;
                     self.tally.saved_within_10_ms += u32::from(is_prompt);
                 }
                 Ending::Busy => self.tally.busy += 1,
