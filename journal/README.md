@@ -147,6 +147,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [played-servers](played-servers.md): 1,000 servers for one real builder to call.
 - [where-calls-miss](where-calls-miss.md): which calls are late on each rig, and what each redesign gained.
 - [where-the-time-goes](where-the-time-goes.md): a page, a read and a write in stages, each beside its floor, and why the last are last.
+- [pushed-to-the-limits](pushed-to-the-limits.md): more load, writes, bytes and data until the SLO fails, what gave way, and whether it came back.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
 - [final-figures](final-figures.md): every run behind the published figures of 0.2.0.
 - [older-results](older-results.md): the figures of earlier commits.
