@@ -46,6 +46,10 @@ A rule exists for each of these, so they stay a known issue.
 | its monotonic clock stood still while it was frozen, for the rest of its warrant | Ask a recorder for each read and write. | A round trip more for each. |
 | both the trusted replica and a recorder lose their disks, or `trust` ran on a restored map that lacks a server | A rebooted recorder gives no warrant until an operator says so. | An operator after each reboot. |
 
+The first of those rules was built. `among_three_servers_an_overruled_pair_that_is_cut_off_from_etcd_stops` then passed, and `a_pair_of_three_servers_needs_etcd_only_after_a_pause` failed, so it was taken out. The pair cannot tell the two apart: in one, s2 and etcd die at noon, as when they share a machine, and in the other a partition at noon leaves it alone.
+
+The second was not built. It would end the old values of those 4 s, but not the loss. The old pair hears the same as one whose third and recorders have just died, and saves writes until its warrant ends, which no copy of its disks has. And every pod that starts has a new address, so each recovery under Kubernetes would take 4 s longer.
+
 **What an operator can do.** Run four servers, of which one may hold no data. Make sure that servers are off before you replace them from copies, or drain them as dead.
 
 **Tests.** From four servers: `with_a_map_file_an_overruled_pair_has_stopped_when_trust_ends`, `a_recorder_on_a_bad_disk_lets_no_overruled_pair_go_on` and `a_recorder_without_data_stops_an_overruled_pair_of_three_servers`.

@@ -40,6 +40,13 @@ Records are made after the acknowledgement. So two bad disks still undo these wr
 | four or more servers | The last second's, and those of up to 15 s more if the recorders died or stopped saving then. After that the pair has no warrant. | A write that lacks its third replica waits for a recorder's flush. | A round trip and a flush more for each such write, and recorders whose work grows with the fleet's writes. |
 | three servers and etcd | The last second's, those of an outage of etcd, and all if etcd goes back with the disks. | Such a write waits for etcd. | One dead server and an outage of etcd stop the shard. |
 
+No rule closes this while a write is acknowledged on two flushes, among any number of servers:
+
+1. The power fails everywhere at noon.
+2. The disks of s0 and s1 are copied at noon. In the next millisecond those two flush a write and acknowledge it, while what they have sent to other machines is still on its way. The power fails everywhere, and the copies are put back.
+
+Every disk has the same bytes in both, and the first must serve. So *every* write would have to wait for a third machine's flush, and not only those of a pair that knows itself alone. Neither rule of the table was built. The second has the outage that [a warrant from etcd at all times](a-pair-that-reaches-nobody-serves-on.md#what-is-only-a-trade-off) had when it was tried.
+
 A third replica that answers while it catches up is the pair's witness too, so the writes that it has yet to receive count as missed. With etcd, [three bad disks of four](an-empty-recorder-passes-for-a-new-one.md#the-shards-that-the-empty-server-held) are a trade-off as well.
 
 `two_old_disks_undo_no_write_that_was_saved_just_after_the_recorder_died` and `among_three_servers_two_old_disks_undo_no_write_of_an_outage_of_etcd` are expected to fail.

@@ -183,3 +183,17 @@ fn one_old_disk_beside_a_server_that_is_written_off_loses_no_write() {
         assert_eq!(get(&cluster.session(), "key").as_deref(), Some(&b"value"[..]));
     }
 }
+
+/// The two that are left cannot tell this from the test above.
+#[test]
+fn among_three_servers_two_whole_disks_go_on_beside_a_server_that_is_written_off() {
+    let mut cluster = Cluster::new(3, 1);
+    write(&cluster.session(), Write::set("key", "value"));
+    cluster.stop_all();
+    cluster.map.servers[2].state = ServerState::Draining;
+    cluster.map.servers[2].is_written_off = true;
+    cluster.map.version += 1;
+    (0..2).for_each(|server| cluster.try_start(server).unwrap());
+    cluster.await_ready();
+    assert_eq!(get(&cluster.session(), "key").as_deref(), Some(&b"value"[..]));
+}
