@@ -274,13 +274,14 @@ impl Replica {
         }
     }
 
-    /// Whether an envelope only tells of a commit, as an append among the next outputs does too.
+    /// Whether one of the next outputs says all that this envelope does.
     pub(crate) fn is_about_to_repeat(&self, to: Member, envelope: &Envelope) -> bool {
         let repeats = |output: &Output| match output {
-            Output::Send(member, next) => *member == to && next.is_append(),
+            Output::Send(member, next) => *member == to && next.covers(envelope),
             _ => false,
         };
-        envelope.can_wait() && self.outputs.iter().any(repeats)
+        (envelope.can_wait() || envelope.acknowledged().is_some())
+            && self.outputs.iter().any(repeats)
     }
 
     /// Turns one of the library's messages into a letter, unless it must not or need not be sent.
@@ -429,5 +430,32 @@ impl Replica {
 
     pub(super) fn is_replicating_to(&mut self, rank: usize) -> bool {
         self.progress_of(rank).state == ProgressState::Replicate
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, Recovery, Roster, Settings, Table};
+
+    #[test]
+    fn only_a_later_acknowledgement_to_the_same_leader_makes_one_needless() {
+        let (roster, initial, limits) = (Roster::founding(0..3), Table::new(1), Limits::default());
+        let member = roster.members[0];
+        let settings = Settings { rank: 0, replicas: 3, member, roster, initial, limits };
+        let mut replica = Replica::new(Recovery::new(settings, None, None), 1, Time::ZERO);
+        replica.outputs.clear();
+        let answers = [(1, 5, false), (1, 7, false), (2, 9, false), (1, 9, true), (1, 6, false)];
+        for (to, index, reject) in answers {
+            let msg_type = MessageType::MsgAppendResponse;
+            let answer = Message { msg_type, term: 1, index, reject, ..Message::default() };
+            let body = Body::Raft(RaftMessage::from_library(answer).unwrap());
+            replica.post_to(roster.members[to], None, body);
+        }
+        let mut are_needless = Vec::new();
+        while let Some(Output::Send(to, envelope)) = replica.poll_output() {
+            are_needless.push(replica.is_about_to_repeat(to, &envelope));
+        }
+        assert_eq!(are_needless, [true, false, false, false, false]);
     }
 }
