@@ -1,5 +1,7 @@
 # A map that is set back fits an old handover
 
+It is fixed while any server that answers uses the later map, or if the old map lists the later recorders. The rest is open.
+
 **How it showed.** The recorders change, and a pair saves writes that only a later recorder knows of. That one goes down. The pair comes back on old disks, with the map from before the change. A recorder that missed the change still has its [handover](../handovers.md), or the old map does not list the later recorder at all. So the old disks serve.
 
 **Who found it.** The model that designed handovers, in its own search. It wrote that no server which answers has any sign of this, and that was a wrong guess.
@@ -10,10 +12,12 @@
 
 | an answering server | then |
 |---|---|
-| uses a later map, with another panel | No recovery election begins until this server has such a map. Its status names the other. |
+| uses a map with another panel, which has a higher version or has followed this panel there | No recovery election begins until this server has such a map. Its status names the other. |
 | has ever seen this panel give way to another | No handover counts, so the shard waits for every server that is not released. |
 
 The second is for a restored map that has overtaken the later ones, so that all servers follow it. Each keeps the last 64 panels that have ended, in its file of records.
+
+The first rule went by the version alone at first. A model that wrote none of the code edited the old map once, on real processes, and read 40 old values of 40.
 
 | option | why not |
 |---|---|
@@ -29,6 +33,6 @@ The second is for a restored map that has overtaken the later ones, so that all 
 
 All that answer have the same bytes in both, and must serve in the first. If some server has only seen the panel end, the shard waits for r only if the map lists it. A map that lacks r says the same as an operator who has removed it.
 
-**Tests.** `no_recovery_begins_by_a_map_whose_recorders_have_changed_since` and `a_map_that_has_overtaken_later_recorders_waits_for_every_server`. The search in a changing fleet now sets the map back in both ways. Without the first rule 2 seeds of 600 fail, and without the second 1. Neither case was run on real processes.
+**Tests.** `no_recovery_begins_by_a_map_whose_recorders_have_changed_since` and `a_map_that_has_overtaken_later_recorders_waits_for_every_server`. The search in a changing fleet now sets the map back in both ways. Without the first rule 2 seeds of 600 fail, and without the second 1. `a_map_that_every_server_has_gone_back_to_passes_over_no_recorder_that_it_lacks` is expected to fail.
 
 **Cost.** Two machines that reboot while etcd is down now wait for it, if the recorders changed while they were off. After a map has gone back, a power cut waits for every server until the recorders next change. An answer to a roll call has up to 600 bytes more, and every server saves a small file at each change of recorders.

@@ -46,9 +46,11 @@ impl Panels {
 }
 
 impl PanelsSeen {
-    /// Whether its map is later than this version, and has another panel.
+    /// Whether its map has another panel, and is later than this version or than this panel. An old
+    /// map that is edited can reach any version.
     pub(super) fn is_ahead_of(&self, panel: Option<u64>, version: u64) -> bool {
-        self.in_use.is_some_and(|(own, at)| at > version && Some(own) != panel)
+        self.in_use
+            .is_some_and(|(own, at)| Some(own) != panel && (at > version || self.has_left(panel)))
     }
 
     /// Whether it has seen another panel follow this one.

@@ -194,7 +194,7 @@ fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
         return format!(
             "{server} has a later map with other recorders, which may know of writes that the \
              shard's disks lack; give this server that map, which is `last.toml` in the data folder \
-             of {server}"
+             of {server}, with a `version` above that of its own"
         );
     }
     if let Some(recorders) = shared.roll_call.unrecorded.lock().get(&slot.id) {

@@ -416,38 +416,69 @@ fn a_relay_passes_on_only_a_round_that_began_after_it_was_asked_and_each_once() 
     assert!(ask(&mut restarted, &mut late));
 }
 
-/// Of seven servers, s6 is silent, and s5 has a handover. s3 has had these changes to the map.
-fn start_beside(changes: &[fn(&mut ShardMap)]) -> Start {
-    let mut start = Start::new(7);
-    let (mut map, mut panels) = (start.map.clone(), Panels::default());
-    panels.follow(&map);
-    for change in changes {
-        let before = map.clone();
-        change(&mut map);
-        map.stamp_panel(&before);
-        map.version += 1;
-        panels.follow(&map);
+impl Start {
+    /// Of seven servers, s6 is silent, and s5 has a handover. s3 has seen these, and uses this map.
+    fn hear_panels(&mut self, panels: &Panels, map: &ShardMap) {
+        self.call(1..6, Some(true));
+        self.call(6..7, None);
+        self.hand_over();
+        let panels = panels.tell(map.stamped_panel().map(|it| (it, map.version)));
+        self.roll.hear_of_records(self.ids(3..4)[0], Recollection { panels, ..<_>::default() });
     }
-    start.call(1..6, Some(true));
-    start.call(6..7, None);
-    start.hand_over();
-    let panels = panels.tell(map.stamped_panel().map(|it| (it, map.version)));
-    start.roll.hear_of_records(start.ids(3..4)[0], Recollection { panels, ..<_>::default() });
+
+    /// Its map after a change, and the panels of a server that has had both.
+    fn changed(&self, change: fn(&mut ShardMap)) -> (Panels, ShardMap) {
+        let (mut later, mut panels) = (self.map.clone(), Panels::default());
+        change(&mut later);
+        later.stamp_panel(&self.map);
+        later.version += 1;
+        [&self.map, &later].into_iter().for_each(|map| panels.follow(map));
+        (panels, later)
+    }
+}
+
+/// s3 has had this change to the map.
+fn start_beside(change: fn(&mut ShardMap)) -> Start {
+    let mut start = Start::new(7);
+    let (panels, later) = start.changed(change);
+    start.hear_panels(&panels, &later);
     start
 }
 
 #[test]
 fn no_recovery_begins_by_a_map_whose_recorders_have_changed_since() {
-    assert!(start_beside(&[|map| map.repair_after_seconds = Some(1)]).clears(0));
-    let mut start = start_beside(&[|map| map.servers[4].state = ServerState::Draining]);
+    assert!(start_beside(|map| map.repair_after_seconds = Some(1)).clears(0));
+    let mut start = start_beside(|map| map.servers[4].state = ServerState::Draining);
     start.call(6..7, Some(true));
-    assert!(!start.clears(0) && start.roll.ahead().is_some_and(|it| it == "s3"));
+    for _ in 0..3 {
+        assert!(!start.clears(0) && start.roll.ahead().is_some_and(|it| it == "s3"));
+        start.edit(|map| map.version += 1);
+    }
+}
+
+/// s3 has had that change, and has then followed the map from before it.
+fn start_overtaken(change: fn(&mut ShardMap)) -> Start {
+    let mut start = Start::new(7);
+    let (panels, _) = start.changed(change);
+    start.edit(|map| map.version += 2);
+    start.hear_panels(&panels, &start.map.clone());
+    start
+}
+
+#[test]
+#[ignore = "known bug: a-set-back-map-fits-an-old-handover"]
+fn a_map_that_every_server_has_gone_back_to_passes_over_no_recorder_that_it_lacks() {
+    let mut start = start_overtaken(|map| {
+        let entry = ServerEntry::new("r", ([10, 0, 0, 2], 1).into());
+        map.servers.push(ServerEntry { recorder_only: true, ..entry });
+    });
+    start.call(6..7, Some(true));
+    assert!(!start.clears(0));
 }
 
 #[test]
 fn a_map_that_has_overtaken_later_recorders_waits_for_every_server() {
-    let mut start = start_beside(&[|map| map.servers[4].state = ServerState::Draining]);
-    start.edit(|map| map.version += 2);
+    let mut start = start_overtaken(|map| map.servers[4].state = ServerState::Draining);
     assert!(!start.clears(0) && start.roll.awaited().eq(["s6"]));
     start.call(6..7, Some(true));
     assert!(start.clears(0));

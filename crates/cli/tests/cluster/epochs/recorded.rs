@@ -317,9 +317,8 @@ fn what_a_pair_has_recorded_in_the_etcd_that_the_map_has_left_stops_its_old_disk
     story.assert_stands_still();
 }
 
-/// The recorder's machine has not rebooted, so its proof shows that its folder has gone back.
-#[test]
-fn a_recorder_that_knows_its_disk_to_be_old_vouches_for_no_old_pair() {
+/// The pair and the recorder are copied, and the pair saves more. Then all are stopped.
+fn outdate_pair_and_recorder() -> Story {
     let mut story = Story::begin_with(&ONE_SHARD, "first");
     wait_until("its map is complete", || story.disk(3).path().join("complete").exists());
     story.stop(2, SIGKILL);
@@ -330,6 +329,21 @@ fn a_recorder_that_knows_its_disk_to_be_old_vouches_for_no_old_pair() {
     story.save_until_recorded_by(3, "second");
     story.save_until_recorded_by(3, "second");
     (0..4).for_each(|server| story.stop(server, SIGKILL));
+    story
+}
+
+#[test]
+#[ignore = "known bug: a-recorders-old-disk-vouches-for-old-disks"]
+fn a_recorder_that_reboots_on_an_old_disk_vouches_for_no_old_pair() {
+    let mut story = outdate_pair_and_recorder();
+    (0..4).for_each(|server| story.reboot(server, if server == 2 { Kept } else { Old }));
+    (0..3).for_each(|_| story.assert_stands_still());
+}
+
+/// The recorder's machine has not rebooted, so its proof shows that its folder has gone back.
+#[test]
+fn a_recorder_that_knows_its_disk_to_be_old_vouches_for_no_old_pair() {
+    let mut story = outdate_pair_and_recorder();
     story.restart(3, Old);
     (0..3).for_each(|server| story.reboot(server, if server < 2 { Old } else { Kept }));
     story.await_page(0, "is lost on s3");
