@@ -31,8 +31,8 @@ The first rule went by the version alone at first. A model that wrote none of th
 1. r is never added. The power fails at noon.
 2. The disks and maps are copied at noon. r is added, and the pair saves writes on its word. The power fails, the copies are put back, and r stays off. Any other server was down from noon.
 
-All that answer have the same bytes in both, and must serve in the first. If some server has only seen the panel end, the shard waits for r only if the map lists it. A map that lacks r says the same as an operator who has removed it.
+All that answer have the same bytes in both, and must serve in the first. If some server has only seen the panel end, the shard waits for r only if the map lists it. That part is a trade-off and no proof: to stop there too would stop every shard of an operator who has undone an `add` by putting the old file back.
 
 **Tests.** `no_recovery_begins_by_a_map_whose_recorders_have_changed_since` and `a_map_that_has_overtaken_later_recorders_waits_for_every_server`. The search in a changing fleet now sets the map back in both ways. Without the first rule 2 seeds of 600 fail, and without the second 1. `a_map_that_every_server_has_gone_back_to_passes_over_no_recorder_that_it_lacks` is expected to fail.
 
-**Cost.** Two machines that reboot while etcd is down now wait for it, if the recorders changed while they were off. After a map has gone back, a power cut waits for every server until the recorders next change. An answer to a roll call has up to 600 bytes more, and every server saves a small file at each change of recorders.
+**Cost.** Two machines that reboot while etcd is down now wait for it, if the recorders changed while they were off. After a map has gone back, a power cut waits for every server until the recorders next change. So it does if the recorders changed, and were changed back under 0.2.0, which drops the stamp: a model that wrote none of the code saw one absent server of 21 stop 19 shards. To stamp such a map anew is untried. An answer to a roll call has up to 600 bytes more, and every server saves a small file at each change of recorders.
