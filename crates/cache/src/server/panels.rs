@@ -28,7 +28,7 @@ pub struct PanelsSeen {
 }
 
 impl Panels {
-    /// Takes the map in use. One without a stamp ends no panel, since an earlier release drops that.
+    /// Takes the map in use. One without a stamp ends no panel, since 0.2.0 drops that.
     pub fn follow(&mut self, map: &ShardMap) {
         let Some(panel) = map.stamped_panel() else { return };
         let (latest, since) = *self.latest.get_or_insert((panel, map.version));

@@ -12,7 +12,8 @@
 //! know of some writes, and needs one that has not lost its record. Where a warrant takes several,
 //! it may do without one less than that. Former recorders may know more still. So unless a present
 //! one has a [handover](super::tenure), it needs the own answer of every server that no operator
-//! has released. Nor may any server that answers [have later recorders](super::panels). A start with a proof has lost no write, so it waits for none of these.
+//! has released. Nor may any server that answers [have later recorders](super::panels). A start
+//! with a proof has lost no write, so it waits for none of these.
 //!
 //! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
 //! `answering` the other end.

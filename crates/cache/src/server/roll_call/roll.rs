@@ -378,7 +378,7 @@ impl Roll {
         !other.entry.is_released() && other.records.panels.is_ahead_of(self.panel, self.version)
     }
 
-    /// The name of a server whose map is later, and has recorders that this one's may not even list.
+    /// The name of a server whose map is later, and has recorders that this one's may lack.
     pub(super) fn ahead(&self) -> Option<&String> {
         self.others.values().find(|it| self.is_ahead(it)).map(|it| &it.entry.name)
     }

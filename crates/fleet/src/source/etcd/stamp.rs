@@ -1,8 +1,8 @@
 //! How to tell an etcd that was restored from a snapshot from one that has only restarted.
 //!
 //! A snapshot has the keys and their revisions, but not etcd's own log, which begins again. So a
-//! key says how far that log had come. A copy of etcd's folder has both, and shows only a later term
-//! than its stamp, as every restart does. So a new term counts once somebody has stamped it.
+//! key says how far that log had come. A copy of etcd's folder has both, and shows only a later
+//! term than its stamp, as every restart does. So a new term counts once somebody has stamped it.
 
 use futures_lite::future::try_zip;
 use oncue_etcd::api::{Keys, Step, Txn};
@@ -43,8 +43,8 @@ impl Stamp {
 impl Etcd {
     /// Runs `mark` if etcd has been restored since it was last stamped, and keeps the stamp fresh.
     /// Returns a revision from which every reading shows what `mark` has done, here or elsewhere.
-    /// It fails if etcd hides how far its log has come, since a restore could then pass, or has a new
-    /// term, for which it cannot `vouch`.
+    /// It fails if etcd hides how far its log has come, since a restore could then pass, or has a
+    /// new term, for which it cannot `vouch`.
     pub(in crate::source) fn check_stamp(
         &self,
         mark: impl FnOnce() -> Result<(), Error>,
