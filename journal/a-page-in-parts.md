@@ -58,3 +58,25 @@ These are single runs of 30 ms on 256 servers with four copies, whose cells are 
 | the change of rig, with large requests at 27% and writes at 80% | 26.3 | 99.907 | 99.962 |
 | that, and **writes first**, at 58% | 20.1 | 99.909 | 99.947 |
 | that, and 256 KiB | 19.6 | 99.924 | 99.949 |
+
+## Pacing further ahead
+
+A builder let its calls leave 105 µs before its link had room for their responses, but a busy server takes about 300 to answer. So when pages piled up, each ended about 100 µs later than it had to. **Calls now run ahead by half of the port's buffer, and not a quarter.**
+That leaves less room for responses that are larger than expected, and the mean of 32 heavy-tailed sizes is often far off. It is now of 128.
+
+| 50 ms with another seed, and writes first | calls in time, % | a call's median and p99, µs | servers' transport, % | packets dropped |
+|---|---|---|---|---|
+| before | 99.916 | 711; 1,423 | 45.7 | 43 |
+| 256 KiB ahead, and a mean of 256 | 99.934 | 683; 1,343 | 44.9 | 0 |
+
+Alone, the longer lead dropped 0 and 56 packets in the two runs above, against 0 and 24. `incast` on 64 servers dropped none with either. We took 128 and not 256 so that the mean follows a real change within two pages, and did not run those sizes with it.
+The price is that a method whose responses suddenly grow overflows the port sooner, and for a page or two longer. **Neither change was timed on a real builder.**
+
+## What stands in the way
+
+- **The flush under way.** A fifth of the writes are still late, and two flushes in flight would halve that. The real log lost by overlapping them.
+- **The simulator's hops are not the real ones.** It wakes the store's thread for each input and sends notes from a lane, where a real core does both at once. We left that, since a real commit takes longer than a simulated one all the same: 1.4 to 1.6 ms against 1.2.
+- **It still pays twice for feeding copies.** By calculation that is a twentieth of the transport.
+- **A copy's thread is no cheaper for each write.** A third of its time is in the allocator's slow path, [as before](copy-costs.md#applying-a-write).
+
+The 1,000 were not run again after these changes, for want of CPUs.

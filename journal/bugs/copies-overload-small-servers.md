@@ -15,12 +15,14 @@ The simulator shows it too, on 32 such servers with 25 pages a second each. Each
 
 At 60 µs a builder's sends for a page fall from 64 to 31, as they should. So the copies do their job, and feeding costs the servers more than that saves.
 
-**Fix.** A holder keeps one pull under way for every two of its cores, on average. So the interval grows with what its pulls take, which costly sends, full cores at either end and a holder that lacks a CPU all lengthen. The shorter of a source's last two pulls counts. A server of 16 cores pulls as before unless a pull takes over 3.2 ms, and one of two cores unless it takes over 0.4.
+**Fix.** A holder keeps one pull under way for every two of its cores, on average. So the interval grows, up to 12 ms, with what its pulls take, which costly sends, full cores at either end and a holder that lacks a CPU all lengthen. The shorter of a source's last two pulls counts. A server of 16 cores pulls as before unless a pull takes over 3.2 ms, and one of two cores unless it takes over 0.4.
 
-| a send takes, µs | three copies | 16 |
-|---|---|---|
-| 100 | 34; 99.99 | 33; 100 |
-| 120 | 47; 93.9 | 61; 76.5 |
+| a send takes, µs | three copies | 16 | 16, with no limit of 12 ms |
+|---|---|---|---|
+| 100 | 34; 99.99 | 39; 100 | 33; 100 |
+| 120 | 47; 93.9 | 76; 59.3 | 61; 76.5 |
+
+The limit keeps the promise that a copy is only a few milliseconds behind.
 
 So copies no longer overload servers that carry the load without them. Servers that are overloaded anyway still do worse with copies, and we did not trace why. **The real machines were not run again.**
 
@@ -28,4 +30,4 @@ So copies no longer overload servers that carry the load without them. Servers t
 
 **Test.** `read_copies_do_not_overload_small_servers_that_carry_the_load_without_them` has the row of 100 µs.
 
-**Cost.** A small server's copies lag by the number of its sources times a pull's time: 15 to 30 ms in that test, by calculation, and at most 100. A long round trip counts like a costly send. Callers that read a shard in several small cells then meet more copies that are behind, which was not measured.
+**Cost.** A small server's copies then lag by 6 ms on average and a pull's time, where they lagged by 1 to 3. A long round trip counts like a costly send. Callers that read a shard in several small cells then meet more copies that are behind, which was not measured.
