@@ -34,7 +34,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [crowded-pages](crowded-pages.md): a trace of the late calls, the builder's profile, and fewer sends when pages coincide.
 - [cells](cells.md): which copy a caller reads, and why a wider ring lost.
 - [slow-servers](slow-servers.md): steering round a server that is slow and reports no load, copies that were shunned, and one copy of a shard among small cells.
-- [a-page-in-parts](a-page-in-parts.md): the stages of the simulated 1,000, writes that leave before their page's reads, and pacing further ahead of the port.
+- [a-page-in-parts](a-page-in-parts.md): the stages of the simulated 1,000, writes that leave before their page's reads, and why calls are not paced further ahead of the port.
 - [simulated-writes](simulated-writes.md): a simulated write's stages, and the roofline of a builder with three copies.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 

@@ -59,18 +59,23 @@ These are single runs of 30 ms on 256 servers with four copies, whose cells are 
 | that, and **writes first**, at 58% | 20.1 | 99.909 | 99.947 |
 | that, and 256 KiB | 19.6 | 99.924 | 99.949 |
 
-## Pacing further ahead
+## Pacing further ahead, which lost
 
-A builder let its calls leave 105 µs before its link had room for their responses, but a busy server takes about 300 to answer. So when pages piled up, each ended about 100 µs later than it had to. **Calls now run ahead by half of the port's buffer, and not a quarter.**
-That leaves less room for responses that are larger than expected, and the mean of 32 heavy-tailed sizes is often far off. It is now of 128.
+A builder lets its calls leave 105 µs before its link has room for their responses, but a busy server takes about 300 to answer. So when pages pile up, each ends later than it has to. "Let calls run further ahead of the port, and keep paced copies fresh" doubled that lead.
+That leaves less room for responses that are larger than expected, and the mean of 32 heavy-tailed sizes is often far off. So that mean was made longer too.
 
 | 50 ms with another seed, and writes first | calls in time, % | a call's median and p99, µs | servers' transport, % | packets dropped |
 |---|---|---|---|---|
 | before | 99.916 | 711; 1,423 | 45.7 | 43 |
 | 256 KiB ahead, and a mean of 256 | 99.934 | 683; 1,343 | 44.9 | 0 |
 
-Alone, the longer lead dropped 0 and 56 packets in the two runs above, against 0 and 24. `incast` on 64 servers dropped none with either. We took 128 and not 256 so that the mean follows a real change within two pages, and did not run those sizes with it.
-The price is that a method whose responses suddenly grow overflows the port sooner, and for a page or two longer. **Neither change was timed on a real builder.**
+Alone, the longer lead dropped 0 and 56 packets in the two runs above, against 0 and 24. `incast` on 64 servers dropped none with either.
+
+**It is not kept.** A page's responses then come in a larger burst, and a rack's uplink may have less buffer than a port. On `oversubscribed` at a quarter of its load, with an eighth of the usual buffer, it dropped 2,181 packets and kept 94% of calls in time, which failed an existing test. It was not timed on a real builder.
+
+## A higher rate
+
+At 2,400 pages a second, and still with the longer lead, 20 ms on the 256 kept 99.34% of calls in time. The servers' cores give way first: they were 93% busy, 57 points of that in the transport, and two thirds of the writes were late. A page takes its servers about 130 sends, of which 60 are for its 30 ranking calls. Fewer copies add sends, and were not run.
 
 ## What stands in the way
 
@@ -79,4 +84,4 @@ The price is that a method whose responses suddenly grow overflows the port soon
 - **It still pays twice for feeding copies.** By calculation that is a twentieth of the transport.
 - **A copy's thread is no cheaper for each write.** A third of its time is in the allocator's slow path, [as before](copy-costs.md#applying-a-write).
 
-The 1,000 were not run again after these changes, for want of CPUs.
+With what is kept, the 256 hold 99.909 and 99.916% with two seeds, which is little room. The 1,000 were not run again, for want of CPUs.

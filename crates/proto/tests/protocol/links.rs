@@ -22,7 +22,7 @@ fn calls_are_held_until_the_port_has_room_for_their_responses() {
     let calls: Vec<_> = (0..300).map(|_| world.call(0, READ, (8, 4000))).collect();
     world.run_for(micros(60));
     let started = calls.iter().filter(|&&call| !world.records[call].runs.is_empty()).count();
-    assert!((248 << 10..=338 << 10).contains(&(started * 4200)), "{started}");
+    assert!((120 << 10..=210 << 10).contains(&(started * 4200)), "{started}");
     world.cancel(0, calls[299]);
     world.assert_drains();
     assert!(calls[..299].iter().all(|&call| world.is_answered(call)));
