@@ -30,10 +30,6 @@ const BOOKED_AHEAD_MAX: Duration = Duration::from_millis(2);
 
 const SETTLED_RESPONSES: u32 = 1024;
 
-/// A method's size is the mean of about this many responses, since a few large values would
-/// otherwise sway what whole pages book. See `journal/a-page-in-parts.md`.
-const SIZED_RESPONSES: f32 = 128.0;
-
 /// What an origin has learned of one method, from all its servers.
 #[derive(Default)]
 pub(super) struct Estimate {
@@ -132,14 +128,14 @@ impl Origin {
     /// Books the link for responses. Says when their calls may leave, and when they would have
     /// come.
     ///
-    /// Calls may run ahead of the link by half of the port's buffer, so that the link does not idle
-    /// while a busy server answers. The rest is for responses that are larger than the mean. A
-    /// booking rests on that mean, so none is made far ahead.
+    /// Calls may run ahead of the link as far as grants may; the rest of the buffer is for
+    /// responses that are larger than the mean. A booking rests on that mean, so none is made far
+    /// ahead.
     pub(super) fn book_responses(&self, now: Time, bytes: u32) -> Option<(Time, Time)> {
-        let lead_bytes = 2 * self.settings.granted_burst_bytes();
-        let ahead_max = lead_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);
+        let burst_bytes = self.settings.granted_burst_bytes();
+        let ahead_max = burst_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);
         let ends_at = self.book_within(now, bytes, ahead_max)?;
-        Some((ends_at - self.settings.transfer_time(bytes + lead_bytes), ends_at))
+        Some((ends_at - self.settings.transfer_time(bytes + burst_bytes), ends_at))
     }
 
     /// Whether a call must wait for that room. A request that is as large as its response is paced
@@ -271,10 +267,7 @@ impl Estimate {
 
     /// Takes the `bytes` of this many responses.
     pub(super) fn learn_size(&self, bytes: usize, responses: u32) {
-        // Until it has settled, its first few must not weigh for long.
-        let span = SIZED_RESPONSES.min(MEAN_RESPONSES + self.responses.load(Relaxed) as f32);
-        let is_first = self.response_bytes.get() == 0.0;
-        let weight = if is_first { 1.0 } else { weight_among(responses, span) };
+        let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { weight_of(responses) };
         self.response_bytes.blend((bytes as f32 / responses as f32).max(1.0), weight);
     }
 
@@ -295,12 +288,7 @@ fn key_of(method: MethodId) -> u32 {
 
 /// How far the mean of this many responses moves a running mean.
 fn weight_of(responses: u32) -> f32 {
-    weight_among(responses, MEAN_RESPONSES)
-}
-
-/// The same for a mean of about `span` responses.
-fn weight_among(responses: u32, span: f32) -> f32 {
-    1.0 - (1.0 - 1.0 / span).powi(responses as i32)
+    1.0 - (1.0 - 1.0 / MEAN_RESPONSES).powi(responses as i32)
 }
 
 #[cfg(test)]
