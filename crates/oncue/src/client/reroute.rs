@@ -34,6 +34,7 @@ pub enum Reroute {
 pub(super) type Router = Arc<dyn Fn(Duration) -> Reroute + Send + Sync>;
 
 /// What a call keeps in case its shard changes.
+#[derive(Clone)]
 pub(super) struct Spare {
     again: Option<Arc<Again>>,
     /// Its shard's, if it is a write.
@@ -56,7 +57,7 @@ impl Spare {
         (shard, method): (&Shard, &Method<Request, Response>),
         request: &Buffer,
         (deadline, priority): (Time, Option<u8>),
-    ) -> Option<Arc<Self>> {
+    ) -> Option<Self> {
         let again = shard.2.as_ref().filter(|_| client.may_retry).map(|router| {
             Arc::new(Again {
                 client: Client { deadline, priority, ..client.clone() },
@@ -66,7 +67,7 @@ impl Spare {
             })
         });
         let is_retired = shard.3.as_ref().filter(|_| method.is_write).cloned();
-        (again.is_some() || is_retired.is_some()).then(|| Arc::new(Self { again, is_retired }))
+        (again.is_some() || is_retired.is_some()).then_some(Self { again, is_retired })
     }
 
     /// For a request that is made only after its call is.
@@ -85,18 +86,13 @@ impl Spare {
     }
 
     /// The sink for the first try of a call that ends in `sink`.
-    pub(super) fn before(self: Arc<Self>, sink: Arc<dyn Sink>) -> Arc<dyn Sink> {
+    pub(super) fn before(self, sink: Arc<dyn Sink>) -> Arc<dyn Sink> {
         Arc::new(FirstTry { spare: self, sink })
-    }
-
-    /// The same, for a page's call.
-    pub(super) fn reviewer(self: Arc<Self>) -> Arc<impl Reviewer + 'static> {
-        Arc::new(InPage(self))
     }
 }
 
 struct FirstTry {
-    spare: Arc<Spare>,
+    spare: Spare,
     sink: Arc<dyn Sink>,
 }
 
@@ -109,11 +105,10 @@ impl Sink for FirstTry {
     }
 }
 
-struct InPage(Arc<Spare>);
-
-impl Reviewer for InPage {
+/// For a page's call.
+impl Reviewer for Spare {
     fn review(&self, outcome: &mut Outcome<Buffer>) -> Option<Step> {
-        let again = self.0.judge(outcome)?;
+        let again = self.judge(outcome)?;
         Some(Box::new(|resolver| {
             Waiting::start(again, Arc::new(Resolving(Some(resolver).into())), 0)
         }))

@@ -315,8 +315,8 @@ impl Page {
     }
 
     #[inline]
-    fn token(&mut self, number: usize, spare: Option<Arc<Spare>>) -> u64 {
-        Round::token(number, spare.map(|it| self.unsent.place_of_reviewer(&it.reviewer())))
+    fn token(&mut self, number: usize, spare: Option<Spare>) -> u64 {
+        Round::token(number, spare.map(|it| self.unsent.add_reviewer(Arc::new(it))))
     }
 
     fn next_handle<T>(&self, decode: Decode<T>) -> Handle<T> {

@@ -77,6 +77,12 @@ impl Unsent {
         place_of(&mut self.reviewers, reviewer, |it| it)
     }
 
+    /// The place of a reviewer that is for one call alone, and so need not be looked for.
+    pub(super) fn add_reviewer(&mut self, reviewer: Arc<dyn Reviewer>) -> usize {
+        self.reviewers.push(reviewer);
+        self.reviewers.len() - 1
+    }
+
     /// Takes out the few large requests of a long round, whose grants can come while the rest is
     /// planned. In an overload it takes none, since the round may have to be refused whole.
     pub(super) fn split_off_large(&mut self, now: Time) -> Vec<(Call, u64)> {
