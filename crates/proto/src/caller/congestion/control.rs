@@ -76,7 +76,7 @@ struct State {
     queue: Gauge,
     /// The longest that a lane has lately told of, which is about what the buffer holds.
     peak: Gauge,
-    /// At rest, how long an excess has lasted.
+    /// How long an excess has lasted.
     excess_for: Gauge,
     dropped: Gauge,
     in_runs: Gauge,
@@ -117,16 +117,18 @@ impl Control {
         let spare = state.note_peak(signs, age) - RETRANSMISSION_MARGIN.as_secs_f32();
         let wanted =
             (spare / TARGET_PARTS).min(target_max.as_secs_f32()).max(TARGET_MIN.as_secs_f32());
+        // One burst, as after a stall, is over before anything could be shed. And a gap that is
+        // about to be filled is an excess for a moment.
+        let is_full = excess > 0.0 && (level > 0.0 || queue > QUEUE_NOISE.as_secs_f32() / 2.0);
+        let lasted = state.excess_for.get() + age.min(SAMPLE_EVERY).as_secs_f32();
+        state.excess_for.set(if is_full { lasted } else { 0.0 });
+        let has_lasted = state.excess_for.seconds() >= CONGESTION_ONSET;
         if level == 0.0 {
-            // One burst, as after a stall, is over before anything could be shed.
-            let is_full = excess > 0.0 && queue > QUEUE_NOISE.as_secs_f32() / 2.0;
-            let lasted = state.excess_for.get() + age.min(SAMPLE_EVERY).as_secs_f32();
-            state.excess_for.set(if is_full { lasted } else { 0.0 });
-            if state.excess_for.seconds() < CONGESTION_ONSET {
+            if !has_lasted {
                 return state.level.set(now, 0.0);
             }
             (level, target) = (CONGESTION_LEVELS.0, wanted);
-        } else if excess > 0.0 {
+        } else if has_lasted {
             target += (wanted - target) * 2.0 * time / CONGESTION_LAG.as_secs_f32();
         } else {
             // The queue may be another's, such as TCP's, which would take all that we gave up.
@@ -175,5 +177,42 @@ impl State {
         let runs_max = CONGESTION_LOSS.1 / if is_long { 2.0 } else { 1.0 };
         let excess = (dropped - tolerance * CONGESTION_LOSS.0).max(in_runs - tolerance * runs_max);
         (self.queue.get(), (excess - LOSSES_AN_OVERTAKING * overtaken).clamp(0.0, EXCESS_MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What is shed so long after 10 ms of losses, by a caller whose pages always queue for 350 µs
+    /// behind themselves. Every 50 ms, eight of its datagrams are overtaken for a moment.
+    fn shedding_after(millis: u64) -> f32 {
+        let (control, lost_ms) = (Control::default(), 1000..1010);
+        let at = |ms: u64| Time::ZERO + Duration::from_millis(ms);
+        let queues = 16 * Duration::from_micros(350);
+        let usual = Signs { datagrams: 16, samples: 16, queues, ..Signs::default() };
+        for ms in 0..lost_ms.end + millis {
+            let signs = match ms % 50 {
+                _ if lost_ms.contains(&ms) => Signs { in_runs: 8, ..usual },
+                25 => Signs { in_runs: 8, ..usual },
+                26 => Signs { in_runs: 8, overtaken: 8, ..usual },
+                _ => usual,
+            };
+            control.step(at(ms), signs, Duration::from_micros(2500));
+            assert!(ms >= lost_ms.start || !control.is_steering(at(ms)));
+            assert!(ms != lost_ms.end || control.is_steering(at(ms)));
+        }
+        control.shedding(at(lost_ms.end + millis))
+    }
+
+    #[test]
+    fn datagrams_that_are_overtaken_keep_no_shedding_going() {
+        assert_eq!(shedding_after(2000), 0.0);
+    }
+
+    #[test]
+    #[ignore = "known bug: a-burst-of-losses-sheds-pages-for-seconds"]
+    fn shedding_soon_ends_if_the_queue_is_no_longer_than_before_the_losses() {
+        assert_eq!(shedding_after(300), 0.0);
     }
 }
