@@ -78,3 +78,4 @@ pub use spans::{Span, SpanSubject, Tracer, set_tracer};
 pub use stream::{ByteReceiver, ByteSender, Chunk, set_stream_budget};
 pub use stream::{Loss, Receiver, Sender, StreamError, StreamMethod};
 pub use trace::Trace;
+pub use oncue_sync::trial;

@@ -46,7 +46,7 @@ impl Visit {
     /// waiting it mostly reads, since what it then has to say to each server fits fewer sends.
     #[inline]
     pub fn caller_sends(received: usize) -> usize {
-        if received < RECEIVES_A_READ { SENDS_A_VISIT } else { 1 }
+        if received < RECEIVES_A_READ { if oncue_sync::trial::on(8) { 3 } else if oncue_sync::trial::on(128) { 24 } else { SENDS_A_VISIT } } else if oncue_sync::trial::on(128) { 8 } else { 1 }
     }
 
     /// Takes how many sends a read `received`. It asks when the lane's machines are next due, and

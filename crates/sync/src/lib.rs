@@ -11,6 +11,7 @@
 pub mod explore;
 pub mod plain;
 mod prefetch;
+pub mod trial;
 
 pub use prefetch::{prefetch, prefetch_lines, prefetch_to_change, prefetch_to_write};
 

@@ -65,6 +65,7 @@ impl<'a> Meter<'a> {
             Spent::Polling => &self.figures.polling_ns,
         };
         figure.add(elapsed.as_nanos() as u64);
+        oncue_sync::trial::add(if elapsed > STALL { 5 } else { 1 + spent as usize }, elapsed.as_nanos() as u64);
         if elapsed <= STALL {
             self.overhead.note(elapsed, matches!(spent, Spent::Handlers | Spent::Transport));
         }

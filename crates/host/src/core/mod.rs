@@ -66,6 +66,7 @@ pub(crate) fn run(shared: &Arc<Shared>, index: usize) {
     {
         tracing::warn!(cpu, %error, "cannot pin a core, so it floats; check the cgroup's cpuset");
     }
+    oncue_sync::trial::begin(index);
     THIS_CORE.set(Some(index));
     let mut core = Core::new(shared, index);
     let turns = catch_unwind(AssertUnwindSafe(|| {
@@ -105,6 +106,7 @@ impl<'a> Core<'a> {
     }
 
     fn turn(&mut self) {
+        oncue_sync::trial::turn(self.meter.now().as_nanos());
         self.restore.exit_if_restored();
         self.meter.overhead.begin_turn(self.planner.has_backlog(&&**self.shared));
         self.run_pollers();

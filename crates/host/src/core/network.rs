@@ -57,7 +57,7 @@ impl Core<'_> {
             had_work |= self.attend(lane);
         }
         had_work |= self.cover_for_others(had_work);
-        had_work |= self.share_sends(now, had_work);
+        if !oncue_sync::trial::on(4) { had_work |= self.share_sends(now, had_work); }
         self.stand_in(now, had_work) || had_work
     }
 
@@ -69,6 +69,7 @@ impl Core<'_> {
         while let Some(lane) = self.planner.next_left_lane(&mut scan, &mut shared) {
             if self.attend(lane) {
                 self.figures.takeovers.add(1);
+        oncue_sync::trial::add(8, 1);
                 self.planner.note_stood_in(lane);
                 return true;
             }
@@ -260,6 +261,7 @@ impl Core<'_> {
     /// A send that fails is a loss, which the protocol recovers from.
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
+        oncue_sync::trial::add(7, 1);
         let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmit;
         let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
             self.restore.exit_if_restored();

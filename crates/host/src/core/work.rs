@@ -229,6 +229,7 @@ impl Core<'_> {
     }
 
     fn count_start(&self, service: usize, waited: Duration) {
+        oncue_sync::trial::add(6, 1);
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
         self.shared.waits[self.index][service].record(waited.as_nanos() as u64);

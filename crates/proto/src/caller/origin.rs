@@ -132,7 +132,7 @@ impl Origin {
     /// responses that are larger than the mean. A booking rests on that mean, so none is made far
     /// ahead.
     pub(super) fn book_responses(&self, now: Time, bytes: u32) -> Option<(Time, Time)> {
-        let burst_bytes = self.settings.granted_burst_bytes();
+        let burst_bytes = self.settings.granted_burst_bytes() * if oncue_sync::trial::on(16) { 2 } else { 1 };
         let ahead_max = burst_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);
         let ends_at = self.book_within(now, bytes, ahead_max)?;
         Some((ends_at - self.settings.transfer_time(bytes + burst_bytes), ends_at))

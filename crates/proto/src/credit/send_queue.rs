@@ -145,7 +145,7 @@ impl SendQueue {
             since: now,
             transfer_time: settings.transfer_time(bytes),
             late_at: now + settings.late_after(),
-            allowance: UPLINK_LEAD.mul_f32(leads),
+            allowance: UPLINK_LEAD.mul_f32(leads * if oncue_sync::trial::on(32) { 0.5 } else if oncue_sync::trial::on(64) { 1.6 } else { 1.0 }),
         };
         let allowance = waiter.allowance(now, uplink);
         if link_wait <= allowance

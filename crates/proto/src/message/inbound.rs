@@ -136,6 +136,7 @@ impl Inbound {
         self.bytes.reserve(room as usize - self.bytes.len());
         if start == self.bytes.len() {
             self.bytes.extend_from_slice(piece);
+            if oncue_sync::trial::on(1) { let next = self.bytes.as_ptr_range().end; (0..piece.len().min(room as usize - end)).step_by(64).for_each(|at| oncue_sync::prefetch_to_write(next.wrapping_add(at))); }
         } else {
             self.bytes.resize(end.max(self.bytes.len()), 0);
             self.bytes[start..end].copy_from_slice(piece);

@@ -117,7 +117,7 @@ pub(super) struct Answered {
 
 impl Request {
     pub(super) fn target(&self) -> Target {
-        self.target.expect("a request for an unknown method is answered at once")
+        *self.target.as_ref().expect("a request for an unknown method is answered at once")
     }
 
     /// Whether its caller has been sent all that there is to say.

@@ -120,6 +120,7 @@ impl Tally {
     pub fn end(&mut self, offer: Offer, ending: Ending, now_ns: u64) -> bool {
         let latency_ns = now_ns.saturating_sub(offer.intended_ns);
         let is_right = ending == Ending::Right;
+        oncue::trial::latency(if is_right { latency_ns } else { 1 << 40 });
         let is_within_slo = is_right && latency_ns <= self.slo.call_ns();
         if let Ending::Wrong(why) = &ending {
             self.count_wrong(why);
