@@ -48,6 +48,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [batched-handlers](batched-handlers.md): a page's many calls to one server as one request, which its cores share.
 - [single-calls](single-calls.md): calls that start together as one page, and pages of large messages.
 - [server-cost](server-cost.md): where a server's time goes once reads are brief, and how far that is from bare UDP.
+- [small-steps](small-steps.md): changes to a server's and a builder's cost, timed within one run, and why a builder's late calls are late.
 - [full-cores](full-cores.md): why `hot-cpu` misses, and moving lanes less when no core is idle.
 - [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
