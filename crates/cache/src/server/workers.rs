@@ -16,6 +16,7 @@ use super::disk::Disk;
 use super::errand::Errand;
 use super::fatal::{exit_if_disk_failed, naming};
 use super::inbox::Order;
+use super::precedence::Precedence;
 use super::shared::Shared;
 use super::slot::Slot;
 
@@ -64,7 +65,6 @@ impl Worker {
         snapshots: &Sender<SnapshotWork>,
         host: &Messenger,
     ) {
-        go_first();
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
@@ -78,6 +78,7 @@ impl Worker {
             }
             errand.run(host.polling_cores(), move || shared.driver.visit());
         };
+        let mut precedence = Precedence::new();
         for mut saves in queue {
             host.keep_cpu_awake(AWAKE_AFTER_SAVE);
             let mut bytes = entry_bytes(&saves);
@@ -100,6 +101,8 @@ impl Worker {
             if self.flush_and_report(&saves, report).is_none() {
                 return;
             }
+            let entries = saves.iter().map(|(_, save)| save.entries.len()).sum();
+            precedence.note_batch(entries, host.polling_cores().is_some());
             self.disk.fill_ahead();
         }
     }
@@ -222,16 +225,6 @@ fn rest_if_due(working_since: &Cell<Instant>) {
     }
 }
 
-/// Lets this thread take a CPU from the others as soon as it wakes. It is for those that writes wait
-/// for, and that run briefly: a flush sleeps two or three times, and a write waits for three
-/// servers' flushes, so most writes would meet a busy CPU. See journal/prompt-log.md.
-pub(super) fn go_first() {
-    // Both only save time, so a failure does not matter.
-    let _ = oncue::wake_promptly();
-    // With an equal share it often has to wait all the same. This needs `RLIMIT_NICE`.
-    let _ = rustix::process::nice(-10);
-}
-
 /// Lets the engine and the log's thread take this thread's CPU as soon as they wake. It keeps a
 /// tenth of a contended CPU, so its work is still done on a machine that is always busy.
 pub(super) fn give_way() {
@@ -258,7 +251,7 @@ mod tests {
     }
 
     #[test]
-    fn the_log_and_the_timers_go_before_the_engines_where_that_is_allowed() {
+    fn the_log_goes_before_the_engines_where_that_is_allowed() {
         let usual = rustix::process::nice(0).unwrap();
         let raised = thread::spawn(|| rustix::process::nice(-10)).join().unwrap().unwrap_or(usual);
         let binding = Host::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap();
@@ -268,7 +261,7 @@ mod tests {
         let mut config = ServerConfig::new(map, "s0", folder.path().join("s0"));
         config.memory_dir = memory.path().into();
         let _server = Server::start(config, binding.client()).unwrap();
-        for (name, niceness) in [("log", raised), ("timers", raised), ("engine", usual)] {
+        for (name, niceness) in [("log", raised), ("engine", usual)] {
             wait_until(name, || has_niceness(&format!("store-{name}"), niceness));
         }
     }

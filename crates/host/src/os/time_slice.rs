@@ -11,14 +11,16 @@ const SHORT_SLICE: Duration = Duration::from_micros(100);
 
 /// Lets this thread take a CPU from an ordinary one as soon as it wakes, where it would wait for
 /// that one's slice of milliseconds to end. Its share of the CPU stays the same, so this needs no
-/// privilege. Kernels before 6.12 ignore it. See journal/prompt-log.md.
-pub fn wake_promptly() -> io::Result<()> {
+/// privilege. Kernels before 6.12 ignore it. `false` undoes it. See journal/prompt-log.md.
+pub fn wake_promptly(is_wanted: bool) -> io::Result<()> {
     let attributes = attributes()?;
     // Any other policy is an operator's choice.
     if attributes.sched_policy != libc::SCHED_OTHER as u32 {
         return Ok(());
     }
-    let attributes = sched_attr { sched_runtime: SHORT_SLICE.as_nanos() as u64, ..attributes };
+    // Zero stands for the kernel's default.
+    let sched_runtime = if is_wanted { SHORT_SLICE.as_nanos() as u64 } else { 0 };
+    let attributes = sched_attr { sched_runtime, ..attributes };
     // SAFETY: the kernel only reads, and no more than the size that it has itself put in there.
     check(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) })
 }
@@ -46,10 +48,12 @@ mod tests {
         let look = || attributes().map(|it| (it.sched_policy, it.sched_nice, it.sched_runtime));
         let check = move || {
             let (policy, niceness, slice_ns) = look()?;
-            wake_promptly()?;
+            wake_promptly(true)?;
             // An older kernel shows no slice.
             let is_changed = policy == libc::SCHED_OTHER as u32 && slice_ns > 0;
             assert_eq!(look()?, (policy, niceness, if is_changed { 100_000 } else { slice_ns }));
+            wake_promptly(false)?;
+            assert_eq!(look()?, (policy, niceness, slice_ns));
             io::Result::Ok(())
         };
         let both = move || check().and(run_only_when_idle()).and_then(|()| check());
