@@ -87,3 +87,4 @@ pub use wire::PULL;
 fn now() -> oncue_store::Time {
     oncue_store::Time::from_nanos(oncue::now().as_nanos())
 }
+mod tr;

@@ -176,6 +176,7 @@ impl Driver {
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
         if took > SHORT_TURN_MAX {
+            crate::tr::ev("lt", 0, started_at.as_nanos() as u64, 0);
             let was_from = Time::from_nanos(machine.visits_from_ns.load(Relaxed));
             let visits_from = visits_after(was_from, started_at, took);
             machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);

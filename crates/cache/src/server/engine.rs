@@ -164,7 +164,7 @@ impl Engine {
                 Order::SaveSnapshot { slot } => {
                     self.replicas.with_replica(slot, Replica::save_snapshot_soon)
                 }
-                Order::Saved { slot, number } => self.replicas.handle_saved(slot, number, now),
+                Order::Saved { slot, number } => { crate::tr::ev("sd", self.shared.slot(slot).id, 0, 0); self.replicas.handle_saved(slot, number, now) }
                 Order::SnapshotSaved { slot, is_saved } => {
                     self.replicas.handle_snapshot_saved(slot, is_saved, now)
                 }
@@ -195,6 +195,7 @@ impl Engine {
     }
 
     fn handle(&mut self, input: Input, now: Time) {
+        if let Input::Envelopes(p) = &input { for (l, _) in p.iter() { crate::tr::ev("fr", self.shared.slot(l.slot).id, l.from as u64, l.arrived_at.as_nanos() as u64); } }
         match input {
             Input::Envelopes(parcel) => {
                 let put_off = |label, envelope: &[u8]| self.shared.pass_chunk(label, envelope);
@@ -222,6 +223,7 @@ impl Engine {
                 let attempt = self.read_attempt(&payload);
                 match attempt.and_then(|(request, wait)| Ok((check(request)?, wait))) {
                     Ok(attempt) => {
+crate::tr::ev("s1", header.shard_id.get(), attempt.0.client as u64, arrived_at.as_nanos() as u64);
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
                             if !replica.turns_away(

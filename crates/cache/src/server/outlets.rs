@@ -131,6 +131,7 @@ impl Surroundings for Outlets {
     }
 
     fn save(&mut self, slot: usize, save: Save) {
+        if let Some(e) = save.entries.last() { crate::tr::ev("sv", self.shared.slot(slot).id, e.index, (save.stamping == oncue_store::Stamping::Now) as u64); } else { crate::tr::ev("so", 0, 0, 0) }
         self.saves.push((slot, save));
     }
 

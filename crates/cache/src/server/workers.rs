@@ -115,8 +115,13 @@ impl Worker {
             let started = Instant::now();
             self.insist(write).map(|()| took += started.elapsed())
         };
+        let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
+        tr("l0");
         if has_batch {
+            let t0 = oncue::now().as_nanos();
             timed(&|| self.disk.save(by_id.clone()))?;
+            crate::tr::ev("yl", 0, t0, 0);
+            tr("l1");
         }
         let [before, after] = Stamping::sort_reports(saves, self.disk.shows_own_end());
         if !before.is_empty() {
@@ -124,7 +129,9 @@ impl Worker {
         }
         let has_stamp = !after.is_empty();
         if has_stamp {
+            let t0 = oncue::now().as_nanos();
             timed(&|| self.disk.secure_end())?;
+            crate::tr::ev("ys", 0, t0, 0);
             report(after);
         }
         if has_batch {

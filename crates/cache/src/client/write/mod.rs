@@ -168,6 +168,7 @@ impl ShardWriter {
         retry: Retry,
         caller: Caller,
     ) {
+        self.tr("c0", 0);
         self.handle(0, Input::Write(write, deadline, retry, caller));
     }
 
@@ -428,3 +429,4 @@ fn refusal_of(answer: &Answer) -> oncue::Refusal {
 
 #[cfg(test)]
 mod tests;
+impl ShardWriter { fn tr(&self, k: &'static str, y: u64) { crate::tr::ev(k, self.routes.place(self.shard).id, self.owner.as_ref().map_or(0, |it| it.client as u64), y); } }

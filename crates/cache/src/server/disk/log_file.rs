@@ -84,7 +84,10 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> Result<()> {
-        match self.file.sync_data().map_err(naming("fdatasync", &self.path)) {
+        let t0 = oncue::now().as_nanos();
+        let synced = self.file.sync_data();
+        crate::tr::ev("yd", 0, t0, 0);
+        match synced.map_err(naming("fdatasync", &self.path)) {
             Err(error) if self.has_writer.load(Ordering::Relaxed) => exit(&error.to_string()),
             flushed => flushed,
         }
