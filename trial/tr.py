@@ -77,7 +77,7 @@ for m in dict.fromkeys(VARS):
     print(f"[{m}]", *(f"{k[1:]}:{100*sum(v)/len(v):.1f}" if k[0] == "%" else k + q(v) for k, v in R[m].items() if V or k in ("all", "%2ms", "%10ms", "Lf", "Lq", "Ff")))
     if V > 1: print("   ", *(f"{k}{chr(39)*n}{len(v)/share:.0f}x{q(v)}" for n, f in enumerate(pids[:2]) for k in sorted({k for k, _ in Y}) if (v := [x for t, x in Y[k, f] if t0 < t < t1 and var(t) == m])))
 if V:
-    T = C.defaultdict(lambda: [0, 0, 0]); rank = {p: i for i, p in enumerate(sorted({k[0] for k in A[1]}, key=int))}
+    T = C.defaultdict(lambda: [0, 0, 0]); rank = C.defaultdict(lambda: 99, {p: i for i, p in enumerate(pids)})
     for k, a in A[1].items():
         i, c = rank[k[0]], re.sub(r"store-|oncue-|-?\d+$", "", k[2]) or "core"
         if k in B[1] and (rig == "cluster" and c != "core" or rig != "cluster" and (i in (1, 2) or i == 0 and c != "core" or c == "neighbours")):
