@@ -25,6 +25,23 @@ def began():
             if any(e[1] & 0xffff == 0x3263 for e in struct.iter_unpack("5Q", b[:len(b) // 40 * 40])): return True
 while p.poll() is None and not began(): time.sleep(.05)
 if p.poll() is not None: sys.exit(open(d + ".err").read()[-300:])
+def toggle():
+    """Masks from 256 up are scheduling policies, set from outside."""
+    import ctypes; os.sched_setaffinity(0, {0, 1, 31}); os.sched_setscheduler(0, 1, os.sched_param(2)); libc = ctypes.CDLL(None)
+    T = [(int(t.split("/")[-1]), c) for _, t, c in snap()[1]]
+    T = [(t, c, os.getpriority(0, t)) for t, c in T if os.sched_getaffinity(t) == {0, 1, 31} and re.match(r"store-(log|copies|timers)|oncue-\d", c)]
+    while p.poll() is None:
+        time.sleep(.25 - time.time() % .25); m = int(VARS[time.time_ns() // 250_000_000 % len(VARS)])
+        for t, c, nice in T:
+            a = (0, nice, 0, 0)
+            if c == "store-copies":
+                if m & 1024: a = (5, nice, 0, 0)
+                if m & 2048: a = (3, nice, 0, 0)
+                if m & 8192: a = (a[0], nice, 0, 30_000_000)
+            elif m & (256 if c == "store-log" else 512): a = (1, 0, 1, 0)
+            elif m & 4096: a = (0, nice, 0, 100_000)
+            libc.syscall(314, t, struct.pack("IIQiIQQQ", 48, a[0], 0, *a[1:], 0, 0), 0)
+if any(int(m) >= 256 for m in VARS): import threading; threading.Thread(target=toggle, daemon=True).start()
 time.sleep(.5); A = snap()
 if "PERF" in E: sp.run(f"perf record -q -g -F 4000 -C 0,1,31 -o {E['PERF']} sleep 1".split())
 time.sleep(max(0, A[0] + secs - 1 - time.monotonic())); B = snap(); p.wait()

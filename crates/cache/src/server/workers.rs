@@ -76,7 +76,7 @@ impl Worker {
             errand.run(host.polling_cores(), move || shared.driver.visit());
         };
         let mut spinner = Spinner::default();
-        let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
+        let mut poll = || (!oncue_store::on(2) && host.may_spin_here()).then(|| spinner.spin(|| queue.try_recv().ok()))?;
         while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
