@@ -5,7 +5,7 @@ import bisect, collections as C, glob, json, os, re, shutil, struct, subprocess 
 d = tempfile.mkdtemp(dir="/dev/shm"); E = os.environ; E["ONCUE_TR"] = d
 E.update(a.split("=", 1) for a in sys.argv[2:]); rig = sys.argv[1]; V = int(E.get("V", 2)); secs = int(E.get("SECS", 4))
 VARS = E.get("VARS", "0").split(","); off = time.time_ns() - time.monotonic_ns()
-def var(t): n, r = divmod(t + off, 250_000_000); return VARS[n % len(VARS)] if len(VARS) == 1 or r > 40e6 else None
+def var(t): n, r = divmod(t + off, 100_000_000); return VARS[n % len(VARS)] if len(VARS) == 1 or r > 16e6 else None
 text = open(f"workloads/{'writes' if rig == 'writes' else 'peak'}.toml").read()
 if rig != "full": text = text.replace("keys_per_server = 250000", "keys_per_server = 25000")
 open(d + ".toml", "w").write(text)
@@ -31,7 +31,7 @@ def toggle():
     T = [(int(t.split("/")[-1]), c) for _, t, c in snap()[1]]
     T = [(t, c, os.getpriority(0, t)) for t, c in T if os.sched_getaffinity(t) == {0, 1, 31} and re.match(r"store-(log|copies|timers)|oncue-\d", c)]
     while p.poll() is None:
-        time.sleep(.25 - time.time() % .25); m = int(VARS[time.time_ns() // 250_000_000 % len(VARS)])
+        time.sleep(.1001 - time.time() % .1); m = int(VARS[time.time_ns() // 100_000_000 % len(VARS)])
         for t, c, nice in T:
             a = (0, nice, 0, 0)
             if c == "store-copies":
@@ -39,7 +39,7 @@ def toggle():
                 if m & 2048: a = (3, nice, 0, 0)
                 if m & 8192: a = (a[0], nice, 0, 30_000_000)
             elif m & (256 if c == "store-log" else 512): a = (1, 0, 1, 0)
-            elif m & 4096: a = (0, nice, 0, 100_000)
+            elif m & 4096 or m & 16384 and c == "store-log": a = (0, -10 if m & 32768 else nice, 0, 400_000 if m & 65536 and c != "store-log" else 100_000)
             libc.syscall(314, t, struct.pack("IIQiIQQQ", 48, a[0], 0, *a[1:], 0, 0), 0)
 if any(int(m) >= 256 for m in VARS): import threading; threading.Thread(target=toggle, daemon=True).start()
 time.sleep(.5); A = snap()
@@ -85,13 +85,14 @@ for c2, s, c in W:
     for f in set(P) - {L}: S += [("hop", P[f][0] - sv), ("Fq", P[f][1] - P[f][0]), ("Ff", P[f][2] - P[f][1]), ("Fr", P[f][3] - P[f][2])]
     S += [("two", ends[1] - sv), ("three", ends[2] - sv), ("commit", an - sv), ("ans", c2 - an), ("all", c2 - c0)]
     if c2 - c0 > 1000 * int(E.get("SLOW", 1e9)): slow.append(f"{(c0-t0)/1e6:.1f}ms " + " ".join(f"{k}{v//1000}" for k, v in S if v > 1e6))
-    for k, v in S + [("%eng", 2 in (th, th1, th2)), ("%now", is_now), ("%early", an < ends[2]), ("%Llast", P[L][2] == ends[2]), ("%2ms", c2 - c0 < 2e6), ("%10ms", c2 - c0 < 1e7)]: R[var(c0)][k].append(v)
+    for k, v in S + [("ack", an - ends[2]), ("%eng", 2 in (th, th1, th2)), ("%now", is_now), ("%early", an < ends[2]), ("%Llast", P[L][2] == ends[2]), ("%2ms", c2 - c0 < 2e6), ("%10ms", c2 - c0 < 1e7)]: R[var(c0)][k].append(v)
 q = lambda v: f"{sorted(v)[len(v)//2]//1000}/{sorted(v)[len(v)*9//10]//1000}" if v else "-"
 w = r["write_latency_us"]; D = B[0] - A[0]
 print(*sys.argv[1:], f"| {100*r['within_slo']:.2f} W{w['p50']}/{w['p99']} ok{100*r.get('writes_within_slo', 0):.0f} 10ms{100*r['writes_within_10ms']:.1f} st{100*(r.get('steal_share') or 0):.1f}")
 for m in dict.fromkeys(VARS):
     share = span * VARS.count(m) / len(VARS) * (.84 if len(VARS) > 1 else 1)
     print(f"[{m}]", *(f"{k[1:]}:{100*sum(v)/len(v):.1f}" if k[0] == "%" else k + q(v) for k, v in R[m].items() if V or k in ("all", "%2ms", "%10ms", "Lf", "Lq", "Ff")))
+    if V > 2: print("    means", *(f"{k}{sum(min(x, 3e6) for x in v)/len(v)/1e3:.0f}" for k, v in R[m].items() if k[0] != "%"))
     if V > 1: print("   ", *(f"{k}{chr(39)*n}{len(v)/share:.0f}x{q(v)}" for n, f in enumerate(pids[:2]) for k in sorted({k for k, _ in Y}) if (v := [x for t, x in Y[k, f] if t0 < t < t1 and var(t) == m])))
 if V:
     T = C.defaultdict(lambda: [0, 0, 0]); rank = C.defaultdict(lambda: 99, {p: i for i, p in enumerate(pids)})

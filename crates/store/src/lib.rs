@@ -85,11 +85,11 @@ pub type Time = std::time::Duration;
 pub fn shard_of(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(xxhash_rust::xxh3::xxh3_64(key)) * shard_count as u128) >> 64) as usize
 }
-/// Trial: `VARS=0,1,3` takes those masks in turn, each for 250 ms, in all processes at once.
+/// Trial: `VARS=0,1,3` takes those masks in turn, each for 100 ms, in all processes at once.
 pub fn variant() -> u64 {
     static VARS: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| std::env::var("VARS").unwrap_or("0".into()).split(',').map(|it| it.parse().unwrap()).collect());
     if VARS.len() == 1 { return VARS[0] }
-    VARS[(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() / 250) as usize % VARS.len()]
+    VARS[(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() / 100) as usize % VARS.len()]
 }
 /// Trial.
 pub fn on(mask: u64) -> bool { variant() & mask != 0 }

@@ -102,6 +102,7 @@ impl Laggard {
 
     /// When the next grace ends.
     pub(super) fn due_at(&self) -> Option<Time> {
+        if crate::on(1) { return None }
         let Awaited { rank: last, since, .. } = self.awaited?;
         let waiting = self.stampers.iter().enumerate().filter(|it| it.0 != last && it.1.may_wait);
         waiting.map(|(_, stamper)| since + stamper.grace()).min()
