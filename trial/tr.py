@@ -37,9 +37,10 @@ def toggle():
             if c == "store-copies":
                 if m & 1024: a = (5, nice, 0, 0)
                 if m & 2048: a = (3, nice, 0, 0)
+                if m & 262144: a = (0, 10, 0, 0)
                 if m & 8192: a = (a[0], nice, 0, 30_000_000)
             elif m & (256 if c == "store-log" else 512): a = (1, 0, 1, 0)
-            elif m & 4096 or m & 16384 and c == "store-log": a = (0, -10 if m & 32768 else nice, 0, 400_000 if m & 65536 and c != "store-log" else 100_000)
+            elif m & 4096 or m & 16384 and c == "store-log": a = (0, -10 if m & 32768 or m & 131072 and c == "store-log" else nice, 0, 400_000 if m & 65536 and c != "store-log" else 100_000)
             libc.syscall(314, t, struct.pack("IIQiIQQQ", 48, a[0], 0, *a[1:], 0, 0), 0)
 if any(int(m) >= 256 for m in VARS): import threading; threading.Thread(target=toggle, daemon=True).start()
 time.sleep(.5); A = snap()
@@ -91,7 +92,7 @@ w = r["write_latency_us"]; D = B[0] - A[0]
 print(*sys.argv[1:], f"| {100*r['within_slo']:.2f} W{w['p50']}/{w['p99']} ok{100*r.get('writes_within_slo', 0):.0f} 10ms{100*r['writes_within_10ms']:.1f} st{100*(r.get('steal_share') or 0):.1f}")
 for m in dict.fromkeys(VARS):
     share = span * VARS.count(m) / len(VARS) * (.84 if len(VARS) > 1 else 1)
-    print(f"[{m}]", *(f"{k[1:]}:{100*sum(v)/len(v):.1f}" if k[0] == "%" else k + q(v) for k, v in R[m].items() if V or k in ("all", "%2ms", "%10ms", "Lf", "Lq", "Ff")))
+    print(f"[{m}]", *(f"{k[1:]}:{100*sum(v)/len(v):.1f}" if k[0] == "%" else k + q(v) for k, v in R[m].items() if V or k in ("all", "%2ms", "%10ms", "Lf", "Lq", "Ff", "hop", "three")))
     if V > 2: print("    means", *(f"{k}{sum(min(x, 3e6) for x in v)/len(v)/1e3:.0f}" for k, v in R[m].items() if k[0] != "%"))
     if V > 1: print("   ", *(f"{k}{chr(39)*n}{len(v)/share:.0f}x{q(v)}" for n, f in enumerate(pids[:2]) for k in sorted({k for k, _ in Y}) if (v := [x for t, x in Y[k, f] if t0 < t < t1 and var(t) == m])))
 if V:
