@@ -29,7 +29,7 @@ def toggle():
     """Masks from 256 up are scheduling policies, set from outside."""
     import ctypes; os.sched_setaffinity(0, {0, 1, 31}); os.sched_setscheduler(0, 1, os.sched_param(2)); libc = ctypes.CDLL(None)
     T = [(int(t.split("/")[-1]), c) for _, t, c in snap()[1]]
-    T = [(t, c, os.getpriority(0, t)) for t, c in T if os.sched_getaffinity(t) == {0, 1, 31} and re.match(r"store-(log|copies|timers)|oncue-\d", c)]
+    T = [(t, c, os.getpriority(0, t)) for t, c in T if os.sched_getaffinity(t) == {0, 1, 31} and re.match(r"store-(copies|timers)|oncue-\d", c)]
     while p.poll() is None:
         time.sleep(.1001 - time.time() % .1); m = int(VARS[time.time_ns() // 100_000_000 % len(VARS)])
         for t, c, nice in T:
@@ -85,6 +85,11 @@ for c2, s, c in W:
     S = [("gate", c1 - c0), ("req", s0 - c1), ("take", s1 - s0), ("lead", sv - s1), ("Lq", P[L][1] - sv), ("Lf", P[L][2] - P[L][1]), ("Lr", P[L][3] - P[L][2])]
     for f in set(P) - {L}: S += [("hop", P[f][0] - sv), ("Fq", P[f][1] - P[f][0]), ("Ff", P[f][2] - P[f][1]), ("Fr", P[f][3] - P[f][2])]
     S += [("two", ends[1] - sv), ("three", ends[2] - sv), ("commit", an - sv), ("ans", c2 - an), ("all", c2 - c0)]
+    try:
+        for f in set(P) - {L}: fr, _, at, *_ = before(("fr", s, f), P[f][0]); S += [("h1", at - sv), ("h2", fr - at), ("h3", P[f][0] - fr)]
+        fr, _, at, *_ = before(("fr", s, L), an)
+        if P[L][2] < ends[2] < at: S += [("a1", at - ends[2]), ("a2", fr - at), ("a3", an - fr)]
+    except IndexError: pass
     if c2 - c0 > 1000 * int(E.get("SLOW", 1e9)): slow.append(f"{(c0-t0)/1e6:.1f}ms " + " ".join(f"{k}{v//1000}" for k, v in S if v > 1e6))
     for k, v in S + [("ack", an - ends[2]), ("%eng", 2 in (th, th1, th2)), ("%now", is_now), ("%early", an < ends[2]), ("%Llast", P[L][2] == ends[2]), ("%2ms", c2 - c0 < 2e6), ("%10ms", c2 - c0 < 1e7)]: R[var(c0)][k].append(v)
 q = lambda v: f"{sorted(v)[len(v)//2]//1000}/{sorted(v)[len(v)*9//10]//1000}" if v else "-"

@@ -239,7 +239,7 @@ impl Server {
         let worker = Worker { shared: Arc::clone(&shared), disk };
         let [flusher, snapshotter, tidier] = [(); 3].map(|()| worker.clone());
         self.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
-        self.spawn("store-log", move || flusher.flush_log(&save_queue, &snapshots, &host))?;
+        self.spawn("store-log", move || flusher.flush_log(save_queue, &snapshots, host))?;
         self.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         self.spawn("store-tidy", move || tidier.tidy(&retired_queue))
     }

@@ -55,91 +55,57 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    /// One flush covers the saves of every shard that came during the last.
-    pub(super) fn flush_log(
-        self,
-        queue: &Receiver<Vec<(usize, Save)>>,
-        snapshots: &Sender<SnapshotWork>,
-        host: &Messenger,
-    ) {
-        go_first();
-        let entry_bytes = |saves: &[(usize, Save)]| -> usize {
-            saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
-        };
-        // The engine's turn would hold up the next flush. And on a crowded CPU it is often cut off
-        // halfway, with the engine's lock in its hands.
-        let errand = Errand::default();
-        let report = |saved: Vec<(usize, u64)>| {
-            let shared = Arc::clone(&self.shared);
-            for (slot, number) in saved {
-                shared.leave_order(Order::Saved { slot, number });
-            }
-            errand.run(host.polling_cores(), move || shared.driver.visit());
-        };
-        let mut spinner = Spinner::default();
-        let mut poll = || (!oncue_store::on(2) && host.may_spin_here()).then(|| spinner.spin(|| queue.try_recv().ok()))?;
-        while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
-            let mut bytes = entry_bytes(&saves);
-            while bytes < FLUSH_BYTES_MAX
-                && let Ok(more) = queue.try_recv()
-            {
-                bytes += entry_bytes(&more);
-                saves.extend(more);
-            }
-            for (slot, save) in saves.iter_mut().filter(|(_, save)| save.sets_aside) {
-                let id = self.shared.slot(*slot).id;
-                let counted = Arc::clone(&self.shared.copies_to_mend);
-                let Some(copy) = self.insist(|| self.disk.set_replica_aside(id, false)) else {
-                    return;
-                };
-                if let Some(estate) = save.estate.take() {
-                    drop(snapshots.send(SnapshotWork::Mend(copy, estate, counted)));
+    /// Trial: with mask 8 a second thread takes a batch while the first flushes. That is UNSAFE.
+    pub(super) fn flush_log(self, queue: Receiver<Vec<(usize, Save)>>, _: &Sender<SnapshotWork>, host: Messenger) {
+        let (queue, order) = (parking_lot::Mutex::new((queue, 0u64)), (parking_lot::Mutex::new(0u64), parking_lot::Condvar::new()));
+        let (this, host, queue, order) = (&self, &host, &queue, &order);
+        let lp = move |second: bool| {
+            if !second { go_first() }
+            let errand = Errand::default();
+            let report = |saved: Vec<(usize, u64)>| {
+                let shared = Arc::clone(&this.shared);
+                for (slot, number) in saved { shared.leave_order(Order::Saved { slot, number }); }
+                move || shared.driver.visit()
+            };
+            let mut spinner = Spinner::default();
+            loop {
+                while second && !oncue_store::on(8) { if this.shared.is_stopping() { return } thread::sleep(Duration::from_millis(5)) }
+                let mut q = queue.lock();
+                let polled = (!oncue_store::on(2) && host.may_spin_here()).then(|| spinner.spin(|| q.0.try_recv().ok())).flatten();
+                let Some(mut saves) = polled.or_else(|| q.0.recv().ok()) else { return };
+                saves.extend(q.0.try_iter().flatten());
+                let ticket = q.1; q.1 += 1;
+                let by_id = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only).map(|(slot, save)| (this.shared.slot(*slot).id, save));
+                let has_batch = by_id.clone().next().is_some();
+                let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
+                tr("l0");
+                let (t0, defer) = (oncue::now().as_nanos(), oncue_store::on(8));
+                super::disk::DEFER.set(defer);
+                if has_batch { this.insist(|| this.disk.save(by_id.clone())); }
+                drop(q);
+                if has_batch && defer { this.disk.log.late_sync() }
+                let took = Duration::from_nanos(oncue::now().as_nanos() - t0);
+                let mut turn = order.0.lock();
+                while *turn != ticket { order.1.wait(&mut turn) }
+                if has_batch { crate::tr::ev("yl", 0, t0, 0); tr("l1"); this.shared.flush_times.note(took, Instant::now()); }
+                let [before, after] = Stamping::sort_reports(&saves, this.disk.shows_own_end());
+                let mut visit = report(before);
+                if !after.is_empty() {
+                    errand.run(host.polling_cores(), visit);
+                    let t0 = oncue::now().as_nanos();
+                    this.insist(|| this.disk.secure_end());
+                    crate::tr::ev("ys", 0, t0, 0);
+                    visit = report(after);
                 }
+                *turn += 1; drop(turn); order.1.notify_all();
+                errand.run(host.polling_cores(), visit);
+                this.disk.fill_ahead();
             }
-            if self.flush_and_report(&saves, report).is_none() {
-                return;
-            }
-            self.disk.fill_ahead();
-        }
-    }
-
-    /// Returns `None` if the server stops first.
-    fn flush_and_report(
-        &self,
-        saves: &[(usize, Save)],
-        report: impl Fn(Vec<(usize, u64)>),
-    ) -> Option<()> {
-        let for_log = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only);
-        let by_id = for_log.map(|(slot, save)| (self.shared.slot(*slot).id, save));
-        let (has_batch, mut took) = (by_id.clone().next().is_some(), Duration::ZERO);
-        let mut timed = |write: &dyn Fn() -> std::io::Result<()>| {
-            let started = Instant::now();
-            self.insist(write).map(|()| took += started.elapsed())
         };
-        let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
-        tr("l0");
-        if has_batch {
-            let t0 = oncue::now().as_nanos();
-            timed(&|| self.disk.save(by_id.clone()))?;
-            crate::tr::ev("yl", 0, t0, 0);
-            tr("l1");
-        }
-        let [before, after] = Stamping::sort_reports(saves, self.disk.shows_own_end());
-        if !before.is_empty() {
-            report(before);
-        }
-        let has_stamp = !after.is_empty();
-        if has_stamp {
-            let t0 = oncue::now().as_nanos();
-            timed(&|| self.disk.secure_end())?;
-            crate::tr::ev("ys", 0, t0, 0);
-            report(after);
-        }
-        if has_batch {
-            self.disk.flush_times.lock().record(took);
-            self.shared.flush_times.note(took / (1 + u32::from(has_stamp)), Instant::now());
-        }
-        Some(())
+        thread::scope(|scope| {
+            thread::Builder::new().name("store-log".into()).spawn_scoped(scope, move || { go_first(); lp(true) }).unwrap();
+            lp(false)
+        })
     }
 
     /// A save cannot be skipped, so a full disk is waited out. The replicas notice the wait, and

@@ -42,6 +42,8 @@ const COPIED_ENTRIES_MAX: usize = 256;
 
 const NO_THREAD: &str = "cannot start a thread; raise the limit on them";
 
+thread_local!(pub(in crate::server) static DEFER: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+impl Log { pub(in crate::server) fn late_sync(&self) { use raft_engine::env::Handle; if let Some(f) = self.tail.file() { f.sync().unwrap() } } }
 struct Entries;
 
 impl MessageExt for Entries {
@@ -231,7 +233,7 @@ impl Log {
         if let Some(identity) = written.raised_identity.clone() {
             batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
         }
-        exit_on_panic("a write to the log", || self.engine.load().write(&mut batch, true))
+        exit_on_panic("a write to the log", || self.engine.load().write(&mut batch, !DEFER.get()))
             .map_err(convert)?;
         (written.count, written.digest, written.raised_identity) = (count, digest, None);
         written.hashes.extend(hashes);

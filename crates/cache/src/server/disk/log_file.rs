@@ -27,6 +27,7 @@ pub(super) struct LogFile {
     /// The number of the first error that a reader was given.
     read_error: OnceLock<i32>,
     has_writer: AtomicBool,
+    direct: OnceLock<File>,
 }
 
 impl LogFile {
@@ -34,7 +35,7 @@ impl LogFile {
         let file = options.read(true).mode(0o600).open(path)?;
         let has_copies = path.extension() != Some("raftlog".as_ref());
         let (number, (read_error, has_writer)) = (file_number(path), Default::default());
-        Ok(Self { file, path: path.into(), number, has_copies, read_error, has_writer })
+        Ok(Self { file, path: path.into(), number, has_copies, read_error, has_writer, direct: OnceLock::new() })
     }
 
     /// From now on, the library would panic at a failed flush.
@@ -60,6 +61,15 @@ impl LogFile {
 
     pub(super) fn write_all_at(&self, bytes: &[u8], position: usize) -> Result<()> {
         self.file.write_all_at(bytes, position as u64)
+    }
+
+    pub(super) fn write_direct(&self, parts: &[&[u8]], position: usize) -> Result<()> {
+        let file = self.direct.get_or_init(|| File::options().write(true).custom_flags(nix::fcntl::OFlag::O_DIRECT.bits()).open(&self.path).unwrap());
+        let mut buffer = Vec::<u8>::with_capacity(4096 + parts.iter().map(|it| it.len()).sum::<usize>());
+        let start = buffer.as_ptr().align_offset(4096);
+        buffer.resize(start, 0);
+        parts.iter().for_each(|it| buffer.extend_from_slice(it));
+        file.write_all_at(&buffer[start..], position as u64)
     }
 
     pub(super) fn allocate(&self, offset: usize, size: usize) -> Result<()> {

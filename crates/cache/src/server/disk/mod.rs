@@ -64,6 +64,7 @@ pub use self::export::{Export, read_set_aside};
 pub(super) use self::folder::MAP_FILE;
 pub use self::import::import;
 pub use self::log::Log;
+pub(super) use self::log::DEFER;
 pub(super) use self::log_file::LOG_FILE_BYTES;
 pub(super) use self::open::{Change, Disk, Estates, OTHER_FOUNDING, SavedMap};
 pub(super) use self::pins::COPIES;

@@ -40,6 +40,7 @@ struct OpenFile {
     /// Where the filler ends that has been written, and that which has been flushed.
     filled_to: usize,
     flushed_to: usize,
+    head: Option<Vec<u8>>,
 }
 
 impl OpenFile {
@@ -54,9 +55,19 @@ impl Tail {
         // It is put back only on success, since a failure may have overwritten some filler.
         let open = place.take().filter(|open| Arc::ptr_eq(&open.file, file) && open.end == at);
         let (file, filler, last_batch_bytes) = (Arc::clone(file), None, 0);
-        let new = OpenFile { file, filler, end: at, last_batch_bytes, filled_to: 0, flushed_to: 0 };
-        let (open, end) = (open.unwrap_or(new), at + batch.len());
+        let new = OpenFile { file, filler, end: at, last_batch_bytes, filled_to: 0, flushed_to: 0, head: None };
+        let (mut open, end) = (open.unwrap_or(new), at + batch.len());
+        let head = open.head.take();
         match open.filler.filter(|_| open.has_filler_for(batch.len())) {
+            Some(filler) if oncue_store::on(16) => {
+                const B: usize = 512;
+                let from = at - at % B;
+                let head = head.unwrap_or_else(|| { let mut b = vec![0; at - from]; open.file.read_at(&mut b, from).unwrap(); b });
+                let rest = filler.bytes(end + MARK_BYTES..(end + MARK_BYTES).next_multiple_of(B));
+                open.file.write_direct(&[&head, batch, &filler.mark(end), &rest], from)?;
+                let all = [&head, batch].concat();
+                open.head = Some(all[all.len() - end % B..].to_vec());
+            }
             Some(filler) => open.file.write_all_at(&[batch, &filler.mark(end)].concat(), at)?,
             None => self.stamper.close().and_then(|()| open.file.write_all_at(batch, at))?,
         }
@@ -87,6 +98,8 @@ impl Tail {
         }
     }
 
+    pub(super) fn file(&self) -> Option<Arc<LogFile>> { self.open.lock().as_ref().map(|it| it.file.clone()) }
+
     /// Whether the next batch is likely to land on flushed filler.
     pub(super) fn has_filler(&self) -> bool {
         self.open.lock().as_ref().is_some_and(|it| it.has_filler_for(2 * it.last_batch_bytes))
@@ -102,6 +115,11 @@ impl Tail {
         let to = to.min(LOG_FILE_BYTES as usize);
         let is_due = open.last_batch_bytes <= STRETCH_BYTES && from < wanted_to.min(to);
         let Some(filler) = open.filler.filter(|_| is_due) else { return };
+        if oncue_store::on(16) && from % PAGE_BYTES == 0 {
+            open.file.write_direct(&[&filler.bytes(from..to)], from).unwrap();
+            open.filled_to = to;
+            return;
+        }
         // The page cache keeps what one call writes as one piece, and each flush walks all of that.
         let piece_bytes = open.last_batch_bytes.next_power_of_two().max(PAGE_BYTES);
         for start in (from - from % piece_bytes..to).step_by(piece_bytes) {
