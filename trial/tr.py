@@ -29,7 +29,7 @@ def toggle():
     """Masks from 256 up are scheduling policies, set from outside."""
     import ctypes; os.sched_setaffinity(0, {0, 1, 31}); os.sched_setscheduler(0, 1, os.sched_param(2)); libc = ctypes.CDLL(None)
     T = [(int(t.split("/")[-1]), c) for _, t, c in snap()[1]]
-    T = [(t, c, os.getpriority(0, t)) for t, c in T if os.sched_getaffinity(t) == {0, 1, 31} and re.match(r"store-(copies|timers)|oncue-\d", c)]
+    T = [(t, c, os.getpriority(0, t)) for t, c in T if os.sched_getaffinity(t) == {0, 1, 31} and re.match(r"store-(log|copies|timers|engine|links)|oncue-\d", c)]
     while p.poll() is None:
         time.sleep(.1001 - time.time() % .1); m = int(VARS[time.time_ns() // 100_000_000 % len(VARS)])
         for t, c, nice in T:
@@ -39,8 +39,8 @@ def toggle():
                 if m & 2048: a = (3, nice, 0, 0)
                 if m & 262144: a = (0, 10, 0, 0)
                 if m & 8192: a = (a[0], nice, 0, 30_000_000)
-            elif m & (256 if c == "store-log" else 512): a = (1, 0, 1, 0)
-            elif m & 4096 or m & 16384 and c == "store-log": a = (0, -10 if m & 32768 or m & 131072 and c == "store-log" else nice, 0, 400_000 if m & 65536 and c != "store-log" else 100_000)
+            elif c == "store-log": a = (0, -3 if m & 256 else 0 if m & 512 else -10, 0, 100_000)
+            elif m & 4096: a = (0, -10 if m & 32768 else nice, 0, 100_000)
             libc.syscall(314, t, struct.pack("IIQiIQQQ", 48, a[0], 0, *a[1:], 0, 0), 0)
 if any(int(m) >= 256 for m in VARS): import threading; threading.Thread(target=toggle, daemon=True).start()
 time.sleep(.5); A = snap()

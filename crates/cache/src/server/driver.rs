@@ -143,6 +143,8 @@ impl Driver {
         // This and the one after each turn pair up: either a holder sees our news, or we see its
         // lock free.
         fence(SeqCst);
+        struct After; impl Drop for After { fn drop(&mut self) { super::outlets::LATER.take().into_iter().for_each(|(q, s)| drop(q.send(s))) } }
+        let _after = After;
         for _ in 0..PASSES_MAX {
             if with_news().filter(|machine| self.attend(machine, leave_at)).count() == 0 {
                 return;
@@ -175,8 +177,8 @@ impl Driver {
         let started_at = crate::now();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
-        if took > SHORT_TURN_MAX {
-            crate::tr::ev("lt", 0, started_at.as_nanos() as u64, 0);
+        if took > SHORT_TURN_MAX { crate::tr::ev("lt", 0, started_at.as_nanos() as u64, 0); }
+        if took > if oncue_store::on(64) { Duration::from_millis(3) } else { SHORT_TURN_MAX } {
             let was_from = Time::from_nanos(machine.visits_from_ns.load(Relaxed));
             let visits_from = visits_after(was_from, started_at, took);
             machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);

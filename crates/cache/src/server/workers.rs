@@ -74,6 +74,8 @@ impl Worker {
                 let polled = (!oncue_store::on(2) && host.may_spin_here()).then(|| spinner.spin(|| q.0.try_recv().ok())).flatten();
                 let Some(mut saves) = polled.or_else(|| q.0.recv().ok()) else { return };
                 saves.extend(q.0.try_iter().flatten());
+                saves.append(&mut super::outlets::PENDING.lock());
+                if saves.is_empty() { continue }
                 let ticket = q.1; q.1 += 1;
                 let by_id = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only).map(|(slot, save)| (this.shared.slot(*slot).id, save));
                 let has_batch = by_id.clone().next().is_some();
