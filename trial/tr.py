@@ -40,6 +40,7 @@ def toggle():
                 if m & 262144: a = (0, 10, 0, 0)
                 if m & 8192: a = (a[0], nice, 0, 30_000_000)
             elif c == "store-log": a = (0, -3 if m & 256 else 0 if m & 512 else -10, 0, 100_000)
+            elif m & 16384 and c.startswith("store-"): a = (0, -10, 0, 100_000)
             elif m & 4096: a = (0, -10 if m & 32768 else nice, 0, 100_000)
             libc.syscall(314, t, struct.pack("IIQiIQQQ", 48, a[0], 0, *a[1:], 0, 0), 0)
 if any(int(m) >= 256 for m in VARS): import threading; threading.Thread(target=toggle, daemon=True).start()
