@@ -110,3 +110,11 @@ if V:
     idle = [f"{(b[3] + b[4] - a[3] - a[4]) / D:.0f}" for a, b in zip(A[3], B[3])]
     print(f"  dev w{(B[2][4]-A[2][4])/D:.0f} f{(B[2][15]-A[2][15])/D:.0f} idle", *idle, "run+wait%/wakes", *(f"{k}{v[0]/D/1e7:.0f}+{v[1]/D/1e7:.0f}/{v[2]/D:.0f}" for k, v in sorted(T.items(), key=lambda i: -sum(i[1][:2]))[:11]))
 for line in slow[:25]: print(line)
+if "LONG" in E:
+    out = []
+    for n, f in enumerate(pids[:3]):
+        Y["yd", f].sort()
+        for t, x in Y["yl", f]:
+            inner = Y["yd", f][bisect.bisect(Y["yd", f], (t - x,)):bisect.bisect(Y["yd", f], (t,))]
+            if t0 < t < t1 and (len(inner) > 1 or x > 1000 * int(E["LONG"])): out.append((t - x, f"{(t-x-t0)/1e6:.0f}:s{n}={x//1000}{[y//1000 for _, y in inner]}".replace(" ", "")))
+    print("long batches:", *(s for _, s in sorted(out)[:40]))
