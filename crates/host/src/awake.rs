@@ -17,7 +17,7 @@ use oncue_proto::Time;
 use crate::{Config, Cores, os};
 
 /// How long a CPU stays awake after a page was last sent from it.
-const LINGER: Duration = Duration::from_millis(50);
+const LINGER: Duration = Duration::from_millis(12);
 
 /// One host's spinners.
 #[derive(Default)]

@@ -57,6 +57,9 @@ impl Messenger {
         self.dialer.awake.cpu_to_keep(os::now()).is_some()
     }
 
+    /// Trial.
+    pub fn keep_awake(&self) { self.dialer.awake.note_page(os::now()) }
+
     /// The host's cores, if they are polling as [`Self::may_spin_here`] requires.
     pub fn polling_cores(&self) -> Option<Executor> {
         self.may_spin_here().then(|| Executor(Arc::clone(&self.dialer)))

@@ -70,6 +70,7 @@ impl Worker {
             let mut spinner = Spinner::default();
             loop {
                 while second && !oncue_store::on(8) { if this.shared.is_stopping() { return } thread::sleep(Duration::from_millis(5)) }
+                if oncue_store::on(1 << 20) { host.keep_awake() }
                 let mut q = queue.lock();
                 let polled = (!oncue_store::on(2) && host.may_spin_here()).then(|| spinner.spin(|| q.0.try_recv().ok())).flatten();
                 let Some(mut saves) = polled.or_else(|| q.0.recv().ok()) else { return };

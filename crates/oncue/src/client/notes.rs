@@ -25,6 +25,9 @@ impl Messenger {
         self.0.may_spin_here()
     }
 
+    /// Trial.
+    pub fn keep_awake(&self) { self.0.keep_awake() }
+
     /// See [`oncue_host::Messenger::polling_cores`].
     pub fn polling_cores(&self) -> Option<crate::Executor> {
         self.0.polling_cores()
