@@ -29,19 +29,21 @@ def toggle():
     """Masks from 256 up are scheduling policies, set from outside."""
     import ctypes; os.sched_setaffinity(0, {0, 1, 31}); os.sched_setscheduler(0, 1, os.sched_param(2)); libc = ctypes.CDLL(None)
     T = [(int(t.split("/")[-1]), c) for _, t, c in snap()[1]]
-    T = [(t, c, os.getpriority(0, t)) for t, c in T if os.sched_getaffinity(t) == {0, 1, 31} and re.match(r"store-(log|copies|timers|engine|links)|oncue-\d", c)]
+    T = [(t, c, os.getpriority(0, t)) for t, c in T if 1 < len(os.sched_getaffinity(t)) and (rig != "slice" or 0 in os.sched_getaffinity(t)) and re.match(r"store-(log|copies|timers|engine|links)|oncue-\d", c)]
     while p.poll() is None:
         time.sleep(.1001 - time.time() % .1); m = int(VARS[time.time_ns() // 100_000_000 % len(VARS)])
         for t, c, nice in T:
-            a = (0, nice, 0, 0)
+            a = (0, nice if c == "store-copies" else 0, 0, 0)
             if c == "store-copies":
                 if m & 1024: a = (5, nice, 0, 0)
                 if m & 2048: a = (3, nice, 0, 0)
                 if m & 262144: a = (0, 10, 0, 0)
                 if m & 8192: a = (a[0], nice, 0, 30_000_000)
+            elif m & 1 << 21: a = (0, 0, 0, 0)
+            elif m & 1 << 22 and c == "store-timers": a = (0, 0 if m & 512 else -10, 0, 100_000)
             elif c == "store-log": a = (0, -3 if m & 256 else 0 if m & 512 else -10, 0, 100_000)
             elif m & 16384 and c.startswith("store-"): a = (0, -10, 0, 100_000)
-            elif m & 4096: a = (0, -10 if m & 32768 else nice, 0, 100_000)
+            elif m & 4096: a = (0, -10 if m & 32768 else 0, 0, 100_000)
             libc.syscall(314, t, struct.pack("IIQiIQQQ", 48, a[0], 0, *a[1:], 0, 0), 0)
 if any(int(m) >= 256 for m in VARS): import threading; threading.Thread(target=toggle, daemon=True).start()
 time.sleep(.5); A = snap()
