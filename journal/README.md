@@ -75,6 +75,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [log-flush](log-flush.md): a trace of one flush, direct and asynchronous writes, and a log thread that polls.
 - [write-stages](write-stages.md): a write on a server with 16 copies, who takes the turn after a flush, and whose stamps wait.
 - [stamps-and-rests](stamps-and-rests.md): why stamps were asked for, and three rules that made a slow write slower.
+- [prompt-log](prompt-log.md): a priority for the log's thread, what it cost a flood, and two flushes in flight.
 - [writes-without-a-probe](writes-without-a-probe.md): the simulated 1,000 at measured costs, and a round trip less for an idle writer.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
