@@ -64,7 +64,7 @@ We first let the log's thread go first always. Then three floating servers and t
 | 16 | 2,036, 3,128, 2,627 | 2,253, 2,428, 2,607 | 2,756, 2,758, 2,629 |
 | 128 | 6,443, 7,119, 6,031 | 5,558, 5,637, 6,413 | 6,840, 6,998, 6,856 |
 
-Three earlier pairs had lost 18 to 22% with 16 connections, and 33 to 48% with 128. The guest was very crowded, and the last column also has the other changes of that day.
+Three earlier pairs had lost 16 to 22% with 16 connections, and 32 to 48% with 128. The guest was very crowded, and the last column also has the other changes of that day.
 We take the cause to be that a thread which starts at once makes smaller batches, and takes their cost from the cores. So `precedence.rs` gives the priority up while the mean batch has over 2.5 entries. A follower on `peak` has about 1.4. A host whose pinned cores poll keeps it, since those lose nothing.
 
 ## An idle thread in place of lingering
