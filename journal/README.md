@@ -77,6 +77,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [stamps-and-rests](stamps-and-rests.md): why stamps were asked for, and three rules that made a slow write slower.
 - [writes-without-a-probe](writes-without-a-probe.md): the simulated 1,000 at measured costs, and a round trip less for an idle writer.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
+- [many-writes](many-writes.md): why 60,000 writes a second waited beside idle cores, and whose cores made the reads late.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
 - [flood-timeouts](flood-timeouts.md): where a flood's writes waited before they timed out, and what a gate does to a stall.

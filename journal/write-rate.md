@@ -101,7 +101,7 @@ Busy ones do cost: rounds are smaller, and a gateway's 300-key gets went from 7,
 
 A write's handler only hands it on, so its real queue is in the store. Each shard's leader keeps that as a **line** before its log, under the same rules. The numbers are in `crates/store/src/replica/rounds.rs` and `window.rs`.
 
-Writes leave the line in **rounds**. One starts when the last is committed, or is flushed on the leader while fewer than two are under way, or only small ones. A write weighs its bytes and 1 KiB, and a *small* round weighs up to 16 KiB, or what the core applies in 0.8 ms if that is less.
+Writes leave the line in **rounds**. One starts when the last is committed, or is flushed on the leader while fewer than two are under way, or only small ones. [Later](many-writes.md), a shard that keeps up was allowed more. A write weighs its bytes and 1 KiB, and a *small* round weighs up to 16 KiB, or what the core applies in 0.8 ms if that is less.
 With `round` the least of the last three rounds' times, and `base` a small round's, a write must be in a round by
 
     its attempt's deadline − (round + (round − base)) − an eighth of its time
