@@ -177,7 +177,9 @@ impl Rounds {
             // earlier ones.
             requests.reverse();
         }
-        let fill = self.window.begin(requests.len(), weight_bytes, !self.line.is_empty());
+        let (has_rest, has_many) =
+            (!self.line.is_empty(), self.under_way.len() >= ROUNDS_UNDER_WAY_MAX);
+        let fill = self.window.begin((requests.len(), weight_bytes), has_rest, has_many);
         let last_index = last_index + requests.len() as u64;
         self.under_way.push_back(Round { last_index, started_at: now, fill });
         if fill.is_full {

@@ -40,6 +40,8 @@ pub(super) struct Fill {
     is_small: bool,
     /// The whole window was open to it, and it left requests waiting.
     pub(super) is_full: bool,
+    /// It went beside several others, so its size says nothing of how much the shard was given.
+    is_one_of_many: bool,
 }
 
 /// The most that the next round may weigh, and how long it will take.
@@ -103,13 +105,19 @@ impl Window {
     }
 
     /// Notes the start of a round, and returns what [`Window::learn`] needs to know of it.
-    pub(super) fn begin(&mut self, requests: usize, weight_bytes: usize, has_rest: bool) -> Fill {
+    pub(super) fn begin(
+        &mut self,
+        (requests, weight_bytes): (usize, usize),
+        has_rest: bool,
+        is_one_of_many: bool,
+    ) -> Fill {
         let is_full = has_rest && self.probe_rounds_left == 0;
         self.probe_rounds_left = self.probe_rounds_left.saturating_sub(1);
         Fill {
             weight_bytes,
             is_small: requests == 1 || weight_bytes <= self.small_bytes(),
             is_full,
+            is_one_of_many,
         }
     }
 
@@ -150,6 +158,8 @@ impl Window {
             if fill.is_full {
                 self.bytes = resize(self.bytes);
             }
+        } else if fill.is_one_of_many {
+            // A slow spell would otherwise close the window to one of those, and then shed writes.
         } else if now < self.next_probe_at.min(self.may_shrink_until) {
             self.bytes = resize(self.bytes.min(fill.weight_bytes));
         } else if now < self.may_shrink_until {
