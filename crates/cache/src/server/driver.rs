@@ -21,9 +21,8 @@ use oncue_sync::thread::{self, Thread};
 /// own takes three passes: in through the links, out through them, and applying.
 const PASSES_MAX: usize = 8;
 const VISIT_TIME_MAX: Duration = Duration::from_micros(600);
-/// Some small inputs are costly, such as an append to a large value. What a visitor's turn takes
-/// beyond this is paid for by [`REST_FACTOR`] times as long without one, so they spend little time
-/// in those. An ordinary load makes many turns that are a little longer.
+/// Some small inputs are costly, such as an append to a large value. A turn longer than this is
+/// paid for by [`REST_FACTOR`] times as long without one, so visitors spend little time in those.
 const SHORT_TURN_MAX: Duration = Duration::from_micros(300);
 const REST_FACTOR: u32 = 10;
 /// Visitors stay away only once more than this is owed. A lone long turn was mostly just preempted,
@@ -59,6 +58,12 @@ pub(super) struct Driver {
     alarm_at_ns: AtomicU64,
 }
 
+#[derive(Clone, Copy)]
+enum Taker {
+    Visitor,
+    OwnThread,
+}
+
 #[derive(Default)]
 struct Machine {
     /// Empty while its thread is not running.
@@ -87,7 +92,7 @@ impl Driver {
             let mut guard = machine.driven.lock();
             let driven = guard.as_deref_mut().expect("only this thread takes it out");
             let had_chore = abort_on_panic(|| driven.do_chore());
-            self.take_turn(machine, driven);
+            self.take_turn(machine, driven, Taker::OwnThread);
             drop(guard);
             self.pass_round(Some(number), Time::MAX);
             if !had_chore && !machine.has_news.load(Relaxed) {
@@ -157,15 +162,8 @@ impl Driver {
         let Some(mut guard) = machine.driven.try_lock() else { return false };
         let visits = Time::from_nanos(machine.visits_from_ns.load(Relaxed))..leave_at;
         let mut driven = guard.as_deref_mut().filter(|it| !it.is_swamped());
-        let started_at = crate::now();
-        if let Some(driven) = driven.take_if(|_| visits.contains(&started_at)) {
-            self.take_turn(machine, driven);
-            // The own thread's turns do not count. They are long because it waits for a CPU, and
-            // would keep the visitors away for good.
-            if let Some(excess) = crate::now().checked_sub(started_at + SHORT_TURN_MAX) {
-                let visits_from = visits_after(visits.start, started_at, excess);
-                machine.visits_from_ns.store(nanoseconds(visits_from), Relaxed);
-            }
+        if let Some(driven) = driven.take_if(|_| visits.contains(&crate::now())) {
+            self.take_turn(machine, driven, Taker::Visitor);
             drop(guard);
         } else {
             machine.has_news.swap(false, SeqCst);
@@ -178,20 +176,43 @@ impl Driver {
         true
     }
 
-    fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven) {
+    fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven, taker: Taker) {
         machine.has_news.swap(false, SeqCst);
+        let started_at = crate::now();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
+        let took = crate::now().saturating_sub(started_at);
+        if let Some(counted) = self.counted_part(took, taker) {
+            let was_from = Time::from_nanos(machine.visits_from_ns.load(Relaxed));
+            let visits_from = visits_after(was_from, started_at, counted);
+            machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
+        }
         machine.due_at_ns.store(due_at_ns, SeqCst);
         if due_at_ns < self.alarm_at_ns.load(SeqCst) {
             wake(&self.timekeeper);
         }
     }
+
+    /// How much of a turn must be paid for by a rest, if any.
+    ///
+    /// On a server of one engine, requests have hardly another core to go to. A larger one is
+    /// better off with its engines on its cores: the own thread's turns are long because it waits
+    /// for a CPU, and an ordinary load makes many that are a little long. See
+    /// journal/many-writes.md.
+    fn counted_part(&self, took: Duration, taker: Taker) -> Option<Duration> {
+        let has_one_engine = self.machines.len() <= 2;
+        match taker {
+            _ if took <= SHORT_TURN_MAX => None,
+            _ if has_one_engine => Some(took),
+            Taker::Visitor => Some(took - SHORT_TURN_MAX),
+            Taker::OwnThread => None,
+        }
+    }
 }
 
 /// From when a machine may be visited after a long turn, if that `was_from` before it.
-fn visits_after(was_from: Time, started_at: Time, excess: Duration) -> Time {
+fn visits_after(was_from: Time, started_at: Time, took: Duration) -> Time {
     let paid_to = was_from.clamp(started_at.saturating_sub(REST_OWED_MAX), started_at);
-    paid_to + excess + REST_MAX.min(excess * REST_FACTOR)
+    paid_to + took + REST_MAX.min(took * REST_FACTOR)
 }
 
 fn wake(thread: &OnceLock<Thread>) {
@@ -321,7 +342,7 @@ mod tests {
             }
         }
         if std::env::var_os("IS_CHILD").is_some() {
-            Driver::new(1).take_turn(&Machine::default(), &mut Broken);
+            Driver::new(1).take_turn(&Machine::default(), &mut Broken, Taker::Visitor);
         }
         let ending = children::run_test("an_engine_that_panics", ("IS_CHILD", ""));
         assert_eq!(ending.code(), None, "it should have died of a signal");
@@ -343,23 +364,25 @@ mod tests {
         assert_eq!([12, 2].map(visited_of_1000), [(1000, true), (6, false)]);
     }
 
-    /// With no thread of its own, a machine has only the turns that the test gives it.
     #[test]
-    fn a_visitor_takes_the_turn_itself_but_not_just_after_a_long_one_of_a_visitor() {
-        let (driver, counts) = (Driver::new(1), Arc::<Counts>::default());
-        let machine = &driver.machines[0];
-        *machine.driven.lock() = Some(Box::new(Arc::clone(&counts)));
-        let is_visited = || {
-            let number = counts.brought.fetch_add(1, SeqCst) + 1;
-            driver.attend(machine, Time::MAX);
-            counts.seen.load(SeqCst) == number
+    fn a_long_turn_of_its_own_thread_keeps_visitors_away_only_from_a_servers_one_engine() {
+        let is_kept_away = |engines: usize| {
+            let (driver, mut counts) = (Driver::new(engines + 1), Arc::<Counts>::default());
+            counts.turn_ms.store(10, SeqCst);
+            driver.take_turn(&driver.machines[0], &mut counts, Taker::OwnThread);
+            driver.machines[0].visits_from_ns.load(Relaxed) > 0
         };
-        counts.turn_ms.store(110, SeqCst);
-        driver.take_turn(machine, &mut Arc::clone(&counts));
+        assert_eq!([1, 2].map(is_kept_away), [true, false]);
+    }
 
-        let started_at = crate::now();
-        counts.turn_ms.store(110, SeqCst);
-        assert!(is_visited());
-        assert!(!is_visited() || crate::now() > started_at + REST_MAX);
+    #[test]
+    fn a_visitor_takes_the_turn_itself_but_not_just_after_a_long_one() {
+        driving(|driver, counts| {
+            wait_until("a visitor takes a turn", || bring(driver, counts));
+            let started_at = crate::now();
+            counts.turn_ms.store(100, SeqCst);
+            bring(driver, counts);
+            assert!(!bring(driver, counts) || crate::now() > started_at + REST_MAX);
+        });
     }
 }
