@@ -43,7 +43,7 @@ One run with all the keys and a played disk. *At the server* is from a write's a
 
 On the real disk, which compilers shared, the rounds alone took a write at 85% of the load from 4,149 to 3,647, on top of the other changes.
 
-They gain more together, since small rounds make short turns, and short turns keep an engine on the polling cores. Every row has the first of these two changes as well.
+They gain more together, since small rounds make short turns, and short turns keep an engine on the polling cores. In this run the third also held for the followers, which have one engine and [have since lost it](#two-harms-that-were-mended). Every row has the first of these two changes as well.
 
 - **Only the last of the acknowledgements that one flush releases is sent.** In another run that took the time at the server from 2,289 to 2,174. To Raft the others are lost messages.
 - **A cache's sessions share the timer for their first look at a silent leader.** That saves about 2.5% of the builders' work, in one pair of profiles. The first look comes after 2 to 4 ms and not 2, unless no other session's is due.
@@ -51,9 +51,17 @@ They gain more together, since small rounds make short turns, and short turns ke
 **The rule for rounds.** A further round starts once four writes wait, and the last has been under way for a sixth of a round's time. So there are fewer of them wherever anything is slow. It needs no backlog, less than one window under way, and time for two rounds before the first write would be late. No timer starts it, since the next write, flush or acknowledgement comes soon enough.
 From 4 to 12 rounds in a round's time, and from 1 to 8 writes, all came within 110 µs of each other.
 
+## Two harms that were mended
+
+**The new rests hurt small servers.** On a slice of `peak` with 16 copies the median call went from 230 to 310 µs, and the builders' CPU from 79 to 89%. The rig's far servers have one core and a nearly full engine. That core now ran the engine while requests waited for it, so 13,919 of 45,729 attempts failed, against 663 with the old rests.
+A server of one engine, which has up to three cores, therefore keeps the old rule. In the next two runs 1,160 and 1,767 failed, and 1,917 with the old rests, rounds and turns.
+
+**Small rounds closed the window.** After a late write, a slow round shrinks the window to its own size, which was now a few writes. The busiest shard then shed 8% of its writes beside a noisy disk. A round that went beside two others now shrinks nothing. In two pairs of runs on that disk, 65 and 66% of writes were saved within 10 ms against 54 and 57, and next to none were shed.
+Allowing a full round 2 ms more than a small one, and not 1, gained nothing further. "Try a window that allows a round more time" has that.
+
 ## What it costs
 
-Three servers with 30 shards and their logs in memory took writes of 100 bytes in a closed loop. Each cell has the thousands saved a second, before and now, from one run.
+Three servers with 30 shards and their logs in memory took writes of 100 bytes in a closed loop. Each cell has the thousands saved a second, from one run before those two mends.
 
 | CPUs a server | load | before | now |
 |---|---|---|---|
@@ -64,7 +72,7 @@ Three servers with 30 shards and their logs in memory took writes of 100 bytes i
 | 4 | a gateway, with 8 pipelines of 500 | 39 | 68 |
 
 On the slice there are three to four times as many rounds. The leader's engines and links take about 2 of its 16 cores, where they took 0.7 and half of a spare one. A follower takes about 1.2 CPUs where it took 1.0.
-A visitor may now spend about a quarter of its time in turns of 400 µs, and an eighth in turns of 1 ms, where both were an eleventh.
+On a server of several engines, a visitor may now spend about a quarter of its time in turns of 400 µs, and an eighth in turns of 1 ms, where both were an eleventh.
 
 ## What was tried and lost
 
@@ -83,8 +91,11 @@ A visitor may now spend about a quarter of its time in turns of 400 µs, and an 
 
 ## What stands in the way
 
+On a guest with no other work, one pair of ordinary builds ran before the two mends. 80% of writes were saved within 10 ms against 60, with a median of 5.5 ms against 7.1, and 76% of the worst service's reads were in time against 72. The rig's builders were over 99% busy in both. **So every goal of this workload is still missed.**
+
 - **The builders' CPU**, for the reads and for the share of writes within 10 ms. At twice the load the rig's 13 builder cores are full, and reads take 3 ms before the server is half busy.
 - **Three disks that are never idle.** A write waits for half a flush and then its own, on the slowest of three. That is 0.9 to 1.0 ms with flushes of 330 µs, and twice that when three logs share one busy disk.
+- **An engine whose thread has lost its CPU.** A write that has waited 1 ms for it is sent back. By their times, those are most of the refusals that are left beside compilers.
 - **The engines' CPU,** for the 300 to 500 µs after the third flush. Applying a write takes 5 to 7 µs, and the profile is flat but for the trie. Its copies of nodes, with a count for each child, are a quarter of a follower's engine. Two tries that take turns would change nodes in place, at about 14 bytes more for each key. That was not built.
   An engine that hops among 16 cores also needs about 1.4 times the CPU of one that stays on a thread. Keeping a busy one on one polling core was not built either.
 
