@@ -91,7 +91,17 @@ On a server of several engines, a visitor may now spend about a quarter of its t
 
 ## What stands in the way
 
-On a guest with no other work, one pair of ordinary builds ran before the two mends. 80% of writes were saved within 10 ms against 60, with a median of 5.5 ms against 7.1, and 76% of the worst service's reads were in time against 72. The rig's builders were over 99% busy in both. **So every goal of this workload is still missed.**
+These are ordinary builds on guests with no other work, from before the two mends. The new builds also have [the log's short slice](prompt-log.md).
+
+| | `2228e3cb` | with the changes |
+|---|---|---|
+| at 70% of the load, two pairs: the median write, µs | 2,735; 2,575 | 2,063; 2,039 |
+| writes within 10 ms, % | 99.82; 99.92 | 100; 99.98 |
+| at the full load on a slower guest, one pair: the median write | 7,135 | 5,503 |
+| writes within 10 ms, and the worst service's reads in time, % | 60; 72 | 80; 76 |
+| the builders' cores, % busy | 99.6 | 99.7 |
+
+One run at the full load on the first guest saved 98.5% within 10 ms, with a median of 2,799 µs. It had 98.6% of reads in time, and builders that were 93% busy. **So every goal of this workload is still missed.**
 
 - **The builders' CPU**, for the reads and for the share of writes within 10 ms. At twice the load the rig's 13 builder cores are full, and reads take 3 ms before the server is half busy.
 - **Three disks that are never idle.** A write waits for half a flush and then its own, on the slowest of three. That is 0.9 to 1.0 ms with flushes of 330 µs, and twice that when three logs share one busy disk.
