@@ -378,7 +378,9 @@ fn a_pause_brings_no_delayed_flush_forward() {
 #[test]
 fn a_pause_fails_no_flush_for_a_value_that_is_known_to_be_older() {
     let requests = ["flush_all 2 noreply\r\nmn\r\n"];
-    delayed_flush_at_the_end_of_a_pause(Outage::set_counter_elsewhere, &requests);
+    let has_run = || delayed_flush_at_the_end_of_a_pause(Outage::set_counter_elsewhere, &requests);
+    // A round in which a busy machine has left the flush unread for too long shows nothing.
+    assert!((0..10).any(|_| has_run()), "it has failed in every round");
 }
 
 #[test]
@@ -396,7 +398,8 @@ fn a_flush_that_comes_alone_at_the_end_of_a_pause_erases_what_was_saved_in_the_p
     assert_eq!(outage.counter(), "NOT_FOUND");
 }
 
-fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) {
+/// Returns whether the flush has run.
+fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) -> bool {
     let outage = Outage::ended(&[]);
     let mut client = TcpStream::connect(outage.address).unwrap();
     client.set_nodelay(true).unwrap();
@@ -407,17 +410,22 @@ fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) {
         segments.iter().for_each(|it| client.write_all(it.as_bytes()).unwrap());
         sent_at
     });
+    // The fence's reply, or the end, comes only after the gateway has read the flush.
+    let has_passed = client.read(&mut [0]).is_ok_and(|bytes| bytes > 0);
+    let unread_time_max = sent_at.elapsed();
     outage.wait_for_flushes(1);
     let mut reader = outage.connect();
     if reader.stat("failed_noreply") > 0 {
-        // Of several segments only the last is dated, and a busy machine can delay even one.
-        assert!(segments.len() > 1 || sent_at.elapsed() > Duration::from_millis(190));
-        assert_eq!(std::io::read_to_string(client).unwrap_or_default(), "", "the fence has passed");
+        // Of several segments only the last is dated. The kernel's tick may add 10 ms to the 200.
+        assert!(segments.len() > 1 || unread_time_max > Duration::from_millis(190));
+        assert!(!has_passed, "the fence has passed");
         thread::sleep(Duration::from_millis(2100));
-        return assert_ne!(outage.counter(), "NOT_FOUND");
+        assert_ne!(outage.counter(), "NOT_FOUND");
+        return false;
     }
     wait_until("it comes", || insist(&mut reader, "mg n\r\n") == ["EN"]);
     assert!(sent_at.elapsed() > Duration::from_millis(1900));
+    true
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Two gateways that write the same keys with `noreply`, one well after the other, through a fault.
 //! The later write must stay, unless it fails because the earlier one has landed while it waited.
+//! It has no such excuse if its gateway had shown the earlier one's value before it was sent.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -19,6 +20,15 @@ const KEY_INTERVAL: Duration = Duration::from_millis(40);
 const FIRST_KEYS: usize = 40;
 /// Each takes two connections.
 const KEYS_MAX: usize = 300;
+/// So many come after the fault, and their later writes wait until the earlier ones can be read.
+const LAST_KEYS: usize = 6;
+
+/// The connections of one key's writes.
+struct Senders {
+    earlier: Memcached,
+    /// With whether its gateway had shown the earlier value.
+    later: Option<(Memcached, bool)>,
+}
 
 pub(super) struct Rivals([SocketAddr; 2]);
 
@@ -50,14 +60,12 @@ impl Rivals {
             drop(goes_on);
             writer.join().unwrap()
         });
-        for (key, senders) in senders.into_iter().enumerate() {
-            if is_alone(key) {
-                let has_passed = senders.into_iter().all(|sender| has_run(sender, &name(key)));
-                assert!(has_passed, "the write to key {key} has failed with no rival");
+        for (key, Senders { earlier, later }) in senders.into_iter().enumerate() {
+            let Some((mut later, had_seen)) = later else {
+                assert!(has_run(earlier, &name(key)), "the only write to key {key} has failed");
                 assert_eq!(insist(&mut doors[0], &format!("incr {} 0\r\n", name(key))), "1\r\n");
                 continue;
-            }
-            let Ok([earlier, mut later]) = <[_; 2]>::try_from(senders) else { unreachable!() };
+            };
             let have_run = match is_awaited(key) {
                 true if later.first_line("") != "STORED\r\n" => continue,
                 true => [has_run(earlier, &name(key)), true],
@@ -66,6 +74,7 @@ impl Rivals {
             let expected = match have_run {
                 [_, true] if is_deleted(key) => "NOT_FOUND\r\n",
                 [_, true] => "2\r\n",
+                [true, false] if had_seen => panic!("key {key} has failed for an older write"),
                 [true, false] => "1\r\n",
                 _ => panic!("both writes to key {key} have failed, so neither had a rival"),
             };
@@ -96,32 +105,41 @@ fn is_deleted(key: usize) -> bool {
     key.is_multiple_of(3)
 }
 
-/// Each gateway is the first for half of the keys. Returns each key's two connections.
+/// Each gateway is the first for half of the keys.
 fn write(
     gateways: [SocketAddr; 2],
     name: impl Fn(usize) -> String,
     is_over: impl Fn() -> bool,
-) -> Vec<Vec<Memcached>> {
-    let (mut senders, mut due) = (Vec::<Vec<_>>::new(), VecDeque::new());
+) -> Vec<Senders> {
+    let (mut senders, mut due, mut end) = (Vec::new(), VecDeque::new(), None);
+    let mut readers = gateways.map(Memcached::connect);
     loop {
         let key = senders.len();
-        if !is_over() && key < KEYS_MAX {
+        end = end.or_else(|| is_over().then_some(key));
+        if key < end.map_or(KEYS_MAX, |end| end + LAST_KEYS) {
             // The reply to the read, or the close, shows that the gateway has read the write.
             let mut sender = Memcached::connect(gateways[key % 2]);
             sender.first_line(&format!("set {} 0 0 1 noreply\r\n1\r\nmg other\r\n", name(key)));
             due.extend((!is_alone(key)).then(|| (Instant::now() + GAP, key)));
-            senders.push(vec![sender]);
-        } else if due.is_empty() {
+            senders.push(Senders { earlier: sender, later: None });
+        } else if due.is_empty() && end.is_some() {
             return senders;
         }
         while let Some((_, key)) = due.pop_front_if(|(at, _)| *at <= Instant::now()) {
+            let mut sees =
+                || readers[1 - key % 2].first_line(&format!("mg {}\r\n", name(key))) == "HD\r\n";
+            let is_last = end.is_some_and(|end| key >= end);
+            if is_last {
+                wait_until("the earlier write can be read", &mut sees);
+            }
+            let had_seen = is_last || !is_awaited(key) && sees();
             let sender = Memcached::connect(gateways[1 - key % 2]);
             sender.send(&match is_deleted(key) {
                 true => format!("delete {} noreply\r\n", name(key)),
                 false if is_awaited(key) => format!("set {} 0 0 1\r\n2\r\n", name(key)),
                 false => format!("set {} 0 0 1 noreply\r\n2\r\n", name(key)),
             });
-            senders[key].push(sender);
+            senders[key].later = Some((sender, had_seen));
         }
         sleep(KEY_INTERVAL);
     }
