@@ -27,8 +27,8 @@ const LIFE_MS: u64 = 180_000;
 const BLOCK_CHANGES_MAX: u32 = 256;
 const BLOCKS_MIN: u32 = 8;
 /// Loads that have lain unread would push out each other's bases. So the memory may grow to this
-/// many times its limit, for so long after a late write.
-const GROWTH_MAX: usize = 4;
+/// many times its size, for so long after a late write. What it adds is in [`Digest`]s.
+const GROWTH_MAX: u64 = 4;
 const GROWTH_TIME_MS: u64 = 5_000;
 
 /// Reading back through fewer blocks costs too little to need a [`Sieve`].
@@ -43,18 +43,21 @@ pub(crate) const CHANGE_BYTES: u64 = size_of::<Noted>() as u64;
 pub(crate) struct Rivals {
     /// Unless nothing is remembered yet.
     pub(super) head: Option<Head>,
-    /// Oldest first.
+    /// Both have the oldest first, and all digests are older than the blocks.
+    digests: VecDeque<Arc<Digest>>,
     blocks: VecDeque<Arc<Block>>,
+    digest_bytes: u64,
+    /// Of the changes in the blocks.
     count: usize,
     sieve: Sieve,
     /// Set only while a flush with no delay runs.
     flusher: Option<Author>,
 }
 
-/// While late writes come, an index and the hashes of all the keys that have changed after that.
+/// While late writes come, an index and half of the hash of each key that has changed after it.
 /// It spares a load of other keys the reading back, and changes no reply, so a copy has none.
 #[derive(Default)]
-struct Sieve(Option<(u64, FxHashSet<u64>)>);
+struct Sieve(Option<(u64, FxHashSet<u32>)>);
 
 impl Clone for Sieve {
     fn clone(&self) -> Self {
@@ -75,6 +78,18 @@ pub(super) struct Block {
     /// The log time of its last change.
     time_ms: u64,
     changes: Vec<Noted>,
+}
+
+/// A block in which each change seems as late as the last of its author and kind. A load has few
+/// authors, so that takes about a quarter of the room.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Digest {
+    last_index: u64,
+    /// The last change of each author and kind.
+    lasts: Box<[Noted]>,
+    key_hashes: Box<[u64]>,
+    /// For each of those, its place in `lasts`.
+    places: Box<[u8]>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -143,11 +158,17 @@ impl Rivals {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.count as u64 * CHANGE_BYTES
+        self.count as u64 * CHANGE_BYTES + self.digest_bytes
     }
 
-    pub(super) fn into_blocks(self) -> impl Iterator<Item = Block> {
-        self.blocks.into_iter().map(Arc::unwrap_or_clone)
+    pub(super) fn into_parts(self) -> (impl Iterator<Item = Digest>, impl Iterator<Item = Block>) {
+        let digests = self.digests.into_iter().map(Arc::unwrap_or_clone);
+        (digests, self.blocks.into_iter().map(Arc::unwrap_or_clone))
+    }
+
+    pub(super) fn restore_digest(&mut self, digest: Digest) {
+        self.digest_bytes += digest.bytes();
+        self.digests.push_back(Arc::new(digest));
     }
 
     pub(super) fn restore(&mut self, block: Block) {
@@ -179,18 +200,30 @@ impl Rivals {
         block.time_ms = time_ms;
         block.changes.push(noted);
         self.count += 1;
-        self.sieve.0.take_if(|it| *needed_until_ms <= time_ms || it.1.len() > 2 * self.count);
-        self.sieve.0.iter_mut().for_each(|(_, hashes)| _ = hashes.insert(noted.key_hash));
+        let hashes_max = 2 * (self.count + self.digests.len() * length_max);
+        self.sieve.0.take_if(|it| *needed_until_ms <= time_ms || it.1.len() > hashes_max);
+        self.sieve.0.iter_mut().for_each(|(_, hashes)| _ = hashes.insert(noted.key_hash as u32));
+        let is_needed = |last_index| time_ms < *needed_until_ms && last_index > *base;
         while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
-            let is_needed = time_ms < *needed_until_ms && oldest.is_after(*base);
             let is_old = oldest.time_ms.saturating_add(LIFE_MS) < time_ms;
-            match is_needed {
-                true => self.count > *count_max as usize * GROWTH_MAX,
-                false => self.count > *count_max as usize || is_old,
-            }
+            self.count > *count_max as usize || is_old && !is_needed(oldest.last_index())
         }) {
             self.count -= oldest.changes.len();
-            oldest.changes.iter().for_each(|noted| forgotten.add(noted));
+            if self.digests.is_empty() && !is_needed(oldest.last_index()) {
+                oldest.changes.iter().for_each(|noted| forgotten.add(noted));
+            } else {
+                let digest = Digest::of(&oldest);
+                self.digest_bytes += digest.bytes();
+                self.digests.push_back(Arc::new(digest));
+            }
+        }
+        let bytes_max = u64::from(*count_max) * CHANGE_BYTES * (GROWTH_MAX - 1);
+        while let Some(oldest) = self
+            .digests
+            .pop_front_if(|it| self.digest_bytes > bytes_max || !is_needed(it.last_index))
+        {
+            self.digest_bytes -= oldest.bytes();
+            oldest.lasts.iter().for_each(|noted| forgotten.add(noted));
         }
     }
 
@@ -216,18 +249,22 @@ impl Rivals {
         if let Some(Head { needed, .. }) = self.head.as_mut().filter(|_| !judge.keys.is_empty()) {
             let oldest = if time_ms < needed.1 { base.min(needed.0) } else { base };
             *needed = (oldest, time_ms.saturating_add(GROWTH_TIME_MS));
-            let later = self.blocks.range(self.blocks.partition_point(|it| !it.is_after(base))..);
-            let is_long = later.len() >= SIEVED_BLOCKS_MIN;
-            let later = later.flat_map(|block| &block.changes);
+            let digests =
+                self.digests.range(self.digests.partition_point(|it| it.last_index <= base)..);
+            let blocks =
+                self.blocks.range(self.blocks.partition_point(|it| it.last_index() <= base)..);
+            let is_long = digests.len() + blocks.len() >= SIEVED_BLOCKS_MIN;
+            let later = (digests.flat_map(|digest| digest.changes()))
+                .chain(blocks.flat_map(|block| block.changes.iter().copied()));
             self.sieve.0.take_if(|(from, _)| base < *from);
             if is_long && self.sieve.0.is_none() {
-                self.sieve.0 = Some((base, later.clone().map(|noted| noted.key_hash).collect()));
+                self.sieve.0 = Some((base, later.clone().map(|it| it.key_hash as u32).collect()));
             }
-            let is_met = |(_, hashes): &(u64, FxHashSet<u64>)| {
-                judge.keys.keys().chain([&FLUSH_HASH]).any(|hash| hashes.contains(hash))
+            let is_met = |(_, hashes): &(u64, FxHashSet<u32>)| {
+                judge.keys.keys().chain([&FLUSH_HASH]).any(|&hash| hashes.contains(&(hash as u32)))
             };
             if self.sieve.0.as_ref().is_none_or(is_met) {
-                later.for_each(|noted| judge.add(noted));
+                later.for_each(|noted| judge.add(&noted));
             }
         }
         judge
@@ -235,8 +272,46 @@ impl Rivals {
 }
 
 impl Block {
-    fn is_after(&self, index: u64) -> bool {
-        self.changes.last().is_some_and(|last| last.mark.index > index)
+    fn last_index(&self) -> u64 {
+        self.changes.last().map_or(0, |last| last.mark.index)
+    }
+}
+
+impl Digest {
+    fn of(block: &Block) -> Self {
+        let mut lasts = Vec::<Noted>::new();
+        let mut place_of = |noted: &Noted| {
+            let name = |it: &Noted| (it.client, it.connection, it.kind);
+            let place = lasts.iter().rposition(|it| name(it) == name(noted)).unwrap_or_else(|| {
+                lasts.push(*noted);
+                lasts.len() - 1
+            });
+            lasts[place].mark = lasts[place].mark.later(noted.mark);
+            u8::try_from(place).expect("a block has no more changes")
+        };
+        let places = block.changes.iter().map(&mut place_of).collect();
+        let key_hashes = block.changes.iter().map(|noted| noted.key_hash).collect();
+        Self { last_index: block.last_index(), lasts: lasts.into(), key_hashes, places }
+    }
+
+    /// One from a snapshot may be anything.
+    pub(super) fn is_valid(&self) -> bool {
+        self.places.iter().all(|&place| usize::from(place) < self.lasts.len())
+    }
+
+    fn bytes(&self) -> u64 {
+        (size_of_val(&*self.lasts) + size_of_val(&*self.key_hashes) + self.places.len()) as u64
+    }
+
+    fn changes(&self) -> impl Iterator<Item = Noted> + Clone {
+        let noted = |(&key_hash, &place)| Noted { key_hash, ..self.lasts[usize::from(place)] };
+        self.key_hashes.iter().zip(&self.places).map(noted)
+    }
+}
+
+impl Mark {
+    fn later(self, other: Self) -> Self {
+        Self { index: self.index.max(other.index), began_ms: self.began_ms.max(other.began_ms) }
     }
 }
 
@@ -336,7 +411,7 @@ impl Latest {
     fn add(&mut self, &Noted { mark, client, connection, .. }: &Noted) {
         let author = Author { client, connection };
         *self = Self {
-            all: Mark { began_ms: mark.began_ms.max(self.all.began_ms), ..mark },
+            all: self.all.later(mark),
             author,
             other_connection: self.of_rivals(author, true),
             other_client: self.of_rivals(author, false),

@@ -6,7 +6,7 @@ use super::authors::Authors;
 use super::changes::Noted;
 use super::offers::{Next, Offers, Remains, Wants};
 use super::results::Record;
-use super::rivals::{Block, Head};
+use super::rivals::{Block, Digest, Head};
 use super::{State, Summary};
 use crate::date::Date;
 use crate::history::Hashes;
@@ -57,9 +57,10 @@ enum Piece<'a> {
     /// These two come only from format 13 on.
     ChangesMax(u32),
     Change(Noted),
-    /// These two come only from format 14 on.
+    /// These come only from format 14 on.
     RivalsHead(Head),
     Rivals(Block),
+    OlderRivals(Digest),
 }
 
 impl Snapshot {
@@ -104,7 +105,9 @@ impl Chunks {
         let limit = (changes.count_max > 0).then_some(Piece::ChangesMax(changes.count_max));
         let changes = limit.into_iter().chain(changes.into_noted().map(Piece::Change));
         let rivals_head = rivals.head.map(Piece::RivalsHead);
-        let rivals = rivals_head.into_iter().chain(rivals.into_blocks().map(Piece::Rivals));
+        let (digests, blocks) = rivals.into_parts();
+        let rivals = digests.map(Piece::OlderRivals).chain(blocks.map(Piece::Rivals));
+        let rivals = rivals_head.into_iter().chain(rivals);
         let changes = changes.chain(rivals).map(|piece| encode(&piece));
         let head =
             Box::new(std::iter::once(start).chain(date.clone()).chain(records).chain(changes));
@@ -235,6 +238,9 @@ impl SnapshotReader {
                 (Piece::Change(noted), 1..) => state.changes.restore(noted),
                 (Piece::RivalsHead(head), 1..) => state.rivals.head = Some(head),
                 (Piece::Rivals(block), 1..) => state.rivals.restore(block),
+                (Piece::OlderRivals(digest), 1..) if digest.is_valid() => {
+                    state.rivals.restore_digest(digest);
+                }
                 (Piece::Item(header, body), 1..) => {
                     let item = Item::from_parts(header, body).ok_or(Malformed)?;
                     self.remains.iter_mut().for_each(|remains| remains.table.put(&item));
