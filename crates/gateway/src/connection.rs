@@ -13,17 +13,16 @@ use oncue_cache::{PROMPT_TIME, RETRY_TIME, Timing};
 use tokio::task::unconstrained;
 
 use crate::alarm::Alarm;
-use crate::arrival::Arrivals;
+use crate::arrival::{Arrivals, Unread};
 use crate::memory::Account;
 use crate::parser::{Begun, Command, Parser, Request};
 use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
 use crate::pipeline::{Pipeline, READ_AHEAD_BYTES, SHORT_PIPELINE_BYTES_MAX};
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
-use crate::stalls::Stalls;
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
-use crate::tcp;
+use crate::tcp::{self, Probe};
 use crate::{Shared, clock};
 
 /// How much is read at once of requests that are all going to be refused.
@@ -72,7 +71,8 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     /// Reading last stopped behind a write for which the backlog had no room, or before its value.
     is_backed_up: bool,
     arrivals: Arrivals<'a>,
-    stalls: Stalls,
+    /// Set while a stall waits for a sign that the client is in reach.
+    probe: Option<Probe>,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
     /// It has asked for the version, as Dalli does on each connection.
@@ -115,7 +115,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             starved_since,
             is_backed_up: false,
             arrivals: Arrivals::new(&shared.pulse, opened_at),
-            stalls: Stalls::new(opened_at),
+            probe: None,
             may_never_read: true,
             may_be_dalli: false,
             is_unfenced: false,
@@ -144,6 +144,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
+        self.listen_for_sign();
         if let Stage::Parting(parting) = &mut self.stage {
             parting.watch_path(|| self.socket.is_end_acknowledged(), clock::now());
             if !self.arrivals.was_drained() {
@@ -163,7 +164,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
         let is_parting = matches!(self.stage, Stage::HangingUp(_) | Stage::Parting(_))
             && !self.leaves_close_to_client();
-        let review = match waits_for_memory || self.shared.is_stopping() || is_parting {
+        let is_watching = is_parting || self.probe.is_some();
+        let review = match waits_for_memory || self.shared.is_stopping() || is_watching {
             true => Some(REVIEW_INTERVAL),
             false => self.socket.tcp().map(|_| PEER_CHECK_INTERVAL),
         };
@@ -196,6 +198,22 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && self.socket.blocked_since().is_some_and(|it| now - it.max(since) >= LAST_REPLY_TIME)
         {
             self.socket.give_up_output();
+        }
+    }
+
+    /// Has the kernel ask a silent client for a sign, for as long as a stall waits for one.
+    fn listen_for_sign(&mut self) {
+        if !self.arrivals.awaits_sign() && self.probe.is_none() {
+            return;
+        }
+        let Some(stream) = self.socket.tcp() else {
+            return self.arrivals.note_in_reach(clock::now());
+        };
+        if self.probe.get_or_insert_with(|| Probe::begin(stream)).is_answered(stream) {
+            self.arrivals.note_in_reach(clock::now());
+        }
+        if let Some(probe) = self.probe.take_if(|_| !self.arrivals.awaits_sign()) {
+            probe.end(stream);
         }
     }
 
@@ -323,6 +341,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
         {
             if self.has_room_for_input(now) {
+                let unread = self.arrivals.is_stalled(now).then(|| self.socket.unread());
                 match self.poll_receive(context, now) {
                     Poll::Ready(Ok(0)) => self.stage = Stage::Leaving(EndedBy::Client),
                     Poll::Ready(Err(error)) => {
@@ -340,7 +359,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                         self.stage = Stage::Leaving(EndedBy::Client);
                     }
                     Poll::Ready(Ok(bytes)) => {
-                        self.note_read(bytes, now);
+                        self.note_read(bytes, unread, now);
                         bytes_read += bytes;
                     }
                     Poll::Pending if self.is_only_making_way(context) => break,
@@ -370,13 +389,13 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.parse_input(now, *clocks);
         }
         if is_drained {
-            self.arrivals.note_drained(now);
-            self.stalls.note_drained(now, self.parser.begun(&self.socket.input) == Begun::Nothing);
+            let is_whole = self.parser.begun(&self.socket.input) == Begun::Nothing;
+            self.arrivals.note_drained(is_whole, now, || self.socket.last_arrival());
         } else {
             self.arrivals.note_pushed_back();
         }
         if self.is_backed_up || self.starved_since.is_some() {
-            self.stalls.note_backed_up();
+            self.arrivals.note_lack_of_room();
         }
         if has_read {
             self.shared.stats.add(Counter::BytesRead, bytes_read);
@@ -389,13 +408,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn look(&mut self, now: Time) {
         let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
         self.arrivals.look(self.pipeline.woken_at(now), now, unread);
-        self.stalls.look(self.arrivals.earliest_here());
     }
 
-    fn note_read(&mut self, bytes: usize, now: Time) {
-        self.stalls.note_read(bytes, now, || [self.socket.unread_bytes(), Client::HELD_BYTES_MAX]);
+    fn note_read(&mut self, bytes: usize, unread: Option<Unread>, now: Time) {
         self.pipeline.note_read(bytes, now);
-        self.arrivals.note_read(bytes);
+        self.arrivals.note_read(bytes, unread, now);
         if let Stage::Parting(parting) = &mut self.stage {
             parting.note_input(now);
         }
@@ -532,9 +549,13 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// Says when a write came, if it may have lain unread. One that nobody awaits counts from now
     /// at the latest, since the gateway may be paused before the store has it.
     fn date(&mut self, request: &Request, now: Time) {
-        let since = self.stalls.since().unwrap_or(now);
-        let earliest = Some(self.arrivals.earliest()).filter(|&it| now - it > PROMPT_TIME);
-        if request.command.is_write() && (request.is_unheeded() || earliest.is_some()) {
+        if !request.command.is_write() {
+            return;
+        }
+        let since = self.arrivals.stalled_since().unwrap_or(now);
+        let earliest = Some(self.arrivals.date(request.is_unheeded()));
+        let earliest = earliest.filter(|&it| now - it > PROMPT_TIME);
+        if request.is_unheeded() || earliest.is_some() {
             self.pipeline.date_from(earliest.unwrap_or(now), Some(since), now);
         }
     }
@@ -545,7 +566,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             // Its client has gone on while it lay in the socket, and others may have stored.
             self.pipeline.count_times_from(self.arrival());
         } else if !self.parser.has_met_date() {
-            let arrival = self.stalls.since().map(|_| self.arrival());
+            let arrival = self.arrivals.stalled_since().map(|_| self.arrival());
             // The gateway may have been paused since it last looked at the clock.
             let from = clock::now();
             let unread =
@@ -558,7 +579,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn arrival(&self) -> Timing<Time> {
         let from = self.socket.last_arrival();
         let doubt = self.arrivals.doubt(from, self.socket.segments_received());
-        let stalled = self.stalls.since().filter(|_| !doubt.is_zero()).map(|since| from - since);
+        let stalled =
+            self.arrivals.stalled_since().filter(|_| !doubt.is_zero()).map(|since| from - since);
         Timing { doubt, unread: stalled.unwrap_or_default(), ..Timing::of_durations(from) }
     }
 

@@ -28,7 +28,6 @@ mod seats;
 mod shortcut;
 mod silence;
 mod socket;
-mod stalls;
 mod stats;
 mod step;
 mod store;

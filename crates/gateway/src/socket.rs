@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::arrival::Unread;
 use crate::clock;
 use crate::memory::{Account, Charge};
 use crate::tcp;
@@ -164,6 +165,13 @@ impl<Client: Stream> Socket<Client> {
 
     pub(crate) fn unread_bytes(&self) -> usize {
         self.stream.unread_bytes()
+    }
+
+    /// Of a stream that is in memory, nothing shows that it has not stopped its client.
+    pub(crate) fn unread(&self) -> Unread {
+        let bytes = self.unread_bytes();
+        let is_full = self.tcp().is_none_or(|stream| tcp::may_have_shut_window(stream, bytes));
+        Unread { bytes: bytes + Client::HELD_BYTES_MAX, is_full }
     }
 
     /// Whether anything has come that is not yet a whole request.

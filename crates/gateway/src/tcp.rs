@@ -14,14 +14,23 @@ use nix::libc::{self, c_int};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{MsgFlags, getsockopt, recv, setsockopt};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
+use oncue::Time;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
+
+use crate::clock;
 
 /// An idle client whose machine has gone is noticed within a minute.
 const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
     .with_interval(Duration::from_secs(5))
     .with_retries(6);
+
+/// The same minute, while the gateway wants to hear from it.
+const PROBING: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(1))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(59);
 
 /// The same for one that has been sent something, for which the kernel would wait 15 minutes.
 const UNACKNOWLEDGED_MS_MAX: u32 = 50_000;
@@ -35,11 +44,16 @@ const ACKNOWLEDGEMENT_DELAYS_US: [usize; 3] = [2_000, 8_000, 20_000];
 /// The longest that one of those ticks can be.
 const TICK_MS_MAX: u32 = 10;
 
+/// A socket that holds this much may have left too small a window for its client to use.
+const WINDOW_BYTES_MIN: usize = 16 << 10;
+
 /// Since Linux 6.15.
 const TCP_DELACK_MAX_US: c_int = 46;
 
 sockopt_impl!(AcknowledgementDelayMax, Both, libc::IPPROTO_TCP, TCP_DELACK_MAX_US, usize);
 sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoStart);
+// The memory that its input takes, and the limit of that.
+sockopt_impl!(InputMemory, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 2]);
 
 /// As much of the kernel's `tcp_info` as is needed. The whole has grown with its releases, and an
 /// old one would not fill it.
@@ -97,6 +111,35 @@ impl Drop for Accepted {
         }
         // A client that is reading then finds an ordinary end ahead of the reset.
         stop_sending(&self.0);
+    }
+}
+
+/// Finds out when the path to a client works both ways, though neither end has anything to send.
+pub(crate) struct Probe {
+    looked_at: Time,
+    segments: Option<u32>,
+}
+
+impl Probe {
+    pub(crate) fn begin(stream: &TcpStream) -> Self {
+        let _ = SockRef::from(stream).set_tcp_keepalive(&PROBING);
+        Self { looked_at: clock::now(), segments: segments_received(stream) }
+    }
+
+    /// Whether a bare acknowledgement has come since the last look. One with data shows nothing,
+    /// since a client that hears nothing sends its data again.
+    pub(crate) fn is_answered(&mut self, stream: &TcpStream) -> bool {
+        let Ok(info) = getsockopt(stream, Info) else { return false };
+        let (now, segments) = (clock::now(), Some(info.data_segments_received));
+        if segments != self.segments {
+            *self = Self { looked_at: now, segments };
+        }
+        let age_ms = u64::from(info.last_ack_received_ms) + u64::from(TICK_MS_MAX);
+        Duration::from_millis(age_ms) < now - self.looked_at
+    }
+
+    pub(crate) fn end(self, stream: &TcpStream) {
+        let _ = SockRef::from(stream).set_tcp_keepalive(&KEEP_ALIVE);
     }
 }
 
@@ -163,7 +206,14 @@ pub(crate) fn unread_bytes(stream: &TcpStream) -> usize {
     rustix::io::ioctl_fionread(stream).map_or(0, |bytes| bytes as usize)
 }
 
-/// Copies the start of that. With nothing there, it would use up the one report of a reset.
+/// Whether a socket that holds these `bytes` may have stopped its client. Short segments take many
+/// times their length in memory, and the kernel shuts the window once that is over half used.
+pub(crate) fn may_have_shut_window(stream: &TcpStream, bytes: usize) -> bool {
+    let has_room = |[used, limit]: [u32; 2]| used < limit / 4;
+    bytes >= WINDOW_BYTES_MIN || !getsockopt(stream, InputMemory).is_ok_and(has_room)
+}
+
+/// Copies the start of what is unread. With nothing there, it would use up the one report of a reset.
 pub(crate) fn peek(stream: &TcpStream, buffer: &mut [u8]) -> usize {
     match unread_bytes(stream) {
         0 => 0,
@@ -176,13 +226,13 @@ mod tests {
     use std::sync::Arc;
 
     use bytes::Bytes;
-    use oncue::{Outcome, Time};
+    use oncue::Outcome;
     use oncue_cache::{Reply, Write};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::sync::Notify;
 
     use super::*;
-    use crate::{Call, Limits, Portions, Progress, Shared, Store, clock, serve_tcp};
+    use crate::{Call, Limits, Portions, Progress, Shared, Store, serve_tcp};
 
     /// Tells of each write, and never answers it.
     #[derive(Clone, Default)]
@@ -242,6 +292,41 @@ mod tests {
         let age = age_when_new(&stream);
         assert!(age >= 10 * tick && age <= 2 * (clock::now() - before), "{age:?}");
         assert_eq!(segments_received(&stream), Some(1));
+    }
+
+    #[tokio::test]
+    async fn a_silent_client_answers_a_probe_and_its_data_is_no_answer() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut stream = listener.accept().await.unwrap().0;
+        let mut probe = Probe::begin(&stream);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        client.write_all(b"a").await.unwrap();
+        stream.read_u8().await.unwrap();
+        assert!(!probe.is_answered(&stream));
+        // Without the probe, the kernel would ask only after 30 s.
+        let answer = async {
+            while !probe.is_answered(&stream) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(25), answer).await.unwrap();
+    }
+
+    #[test]
+    fn short_segments_that_have_shut_a_window_show_in_its_sockets_memory() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        SockRef::from(&listener).set_recv_buffer_size(4 << 10).unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.set_nodelay(true).and_then(|()| client.set_nonblocking(true)).unwrap();
+        let stream = listener.accept().unwrap().0;
+        stream.set_nonblocking(true).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let stream = runtime.block_on(async { TcpStream::from_std(stream) }).unwrap();
+        assert!(!may_have_shut_window(&stream, 0));
+        while io::Write::write(&mut client, &[0; 100]).is_ok() {}
+        let bytes = unread_bytes(&stream);
+        assert!(bytes < WINDOW_BYTES_MIN && may_have_shut_window(&stream, bytes), "{bytes}");
     }
 
     #[tokio::test]

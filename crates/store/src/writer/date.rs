@@ -36,13 +36,15 @@ impl WriteDate {
         let earliest = timing.map_or(now, |it| it.from.saturating_sub(it.doubt).min(now));
         let unread = timing.filter(|it| is_proxied || !it.unread.is_zero());
         let since = unread.map_or(now, |it| it.from.saturating_sub(it.unread).min(now));
+        // A date that gave way from before it overtakes would lose to its own connection's last.
+        let latest = if is_proxied { since.max(earliest) } else { since };
         let reckon = |stamp: Stamp| match is_proxied {
-            true => Some(stamp.reckon_ms(now)?.saturating_sub(whole_ms(now - since).into())),
-            false => stamp.reckon_ms(since),
+            true => Some(stamp.reckon_ms(now)?.saturating_sub(whole_ms(now - latest).into())),
+            false => stamp.reckon_ms(latest),
         };
         Self {
             earliest,
-            latest: may_give_way.then(|| (since, stamp.and_then(reckon))),
+            latest: may_give_way.then(|| (latest, stamp.and_then(reckon))),
             since,
             is_held: if is_proxied { now - since > PROMPT_TIME } else { unread.is_some() },
             connection,
