@@ -37,6 +37,11 @@ const STAGED_MAX: usize = 256;
 /// How long the engine goes on with its replicas while an input waits.
 const LOOK_INTERVAL: Duration = Duration::from_micros(100);
 
+/// How often replicas [save their commits](Replica::save_commit), all in one flush. The second is
+/// for a server that is about to stop.
+const COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(400);
+const LAST_COMMIT_SAVE_INTERVAL: Duration = Duration::from_millis(10);
+
 /// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
     number: usize,
@@ -55,6 +60,8 @@ pub(super) struct Engine {
     /// Of the writes that it took.
     waits: Times,
     wall_clock: WallClock,
+    /// The last multiple of [`COMMIT_SAVE_INTERVAL`] that it has passed.
+    commit_saves: u128,
 }
 
 impl Driven for Engine {
@@ -127,6 +134,7 @@ impl Engine {
             wait_max,
             waits: Times::default(),
             wall_clock: WallClock::default(),
+            commit_saves: 0,
         };
         engine.take_orders(crate::now());
         engine.inbox().usage.store(engine.replicas.usage());
@@ -191,7 +199,17 @@ impl Engine {
         if let Some(step) = self.wall_clock.look(now) {
             self.replicas.with_replicas(|replica| step.tell(replica));
         }
+        self.save_commits_if_due(now);
         self.take_news();
+    }
+
+    fn save_commits_if_due(&mut self, now: Time) {
+        let is_stopping = self.shared.is_handing_over.load(Ordering::Relaxed);
+        let interval = if is_stopping { LAST_COMMIT_SAVE_INTERVAL } else { COMMIT_SAVE_INTERVAL };
+        let count = now.as_nanos() / interval.as_nanos();
+        if std::mem::replace(&mut self.commit_saves, count) != count {
+            self.replicas.with_replicas(Replica::save_commit);
+        }
     }
 
     fn handle(&mut self, input: Input, now: Time) {

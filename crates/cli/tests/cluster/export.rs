@@ -1,10 +1,13 @@
 //! What `oncue shard export` prints, loaded into another cluster.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use nix::sys::signal::Signal::SIGTERM;
-use oncue_rig::Scratch;
+use std::path::Path;
 
-use crate::support::{Cluster, oncue, printed, rot};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP, SIGTERM};
+use oncue_rig::Scratch;
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, is_frozen, kill, oncue, printed, rot, signal};
 
 #[test]
 fn binary_keys_of_any_length_come_back_with_their_flags_and_expiry() {
@@ -87,4 +90,53 @@ fn a_key_comes_back_to_the_shard_that_its_writer_chose() {
     };
     assert_eq!([replies(&new, "HD"), replies(&other, "chose its shard")], [3, 3]);
     crate::backup::check_chosen_shards(&new);
+}
+
+#[test]
+fn a_write_that_only_its_leader_has_is_doubtful_and_a_saved_one_is_not() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let (mut client, servers) = (cluster.connect(0), &cluster.nodes.servers);
+    let has_logged = |data: &Path, value: &[u8]| {
+        let log = std::fs::read(data.join("log/0000000000000001.raftlog")).unwrap();
+        log.windows(value.len()).any(|it| it == value)
+    };
+    let mut lone = None;
+    // A write reaches the one server that runs only if that leads, and has not yet stepped down.
+    for (round, server) in servers.iter().cycle().enumerate().take(60) {
+        let set = |value: &str| format!("set k 0 0 {}\r\n{value}\r\n", value.len());
+        wait_until("it is saved", || client.first_line(&set("saved")) == "STORED\r\n");
+        let others = || servers.iter().filter(|it| it.pid != server.pid);
+        others().for_each(|it| signal(it.pid, SIGSTOP));
+        wait_until("they stop", || others().all(|it| is_frozen(it.pid)));
+        let value = format!("unsaved {round}.");
+        assert!(client.first_line(&set(&value)).starts_with("SERVER_ERROR"));
+        if has_logged(&server.data_dir, value.as_bytes()) {
+            lone = Some((server, value));
+            break;
+        }
+        others().for_each(|it| signal(it.pid, SIGCONT));
+    }
+    let (server, value) = lone.expect("no leader has taken a write");
+    servers.iter().for_each(|it| kill(it.pid));
+    let (data, second) = (server.data_dir.to_str().unwrap(), folder.path().join("doubtful"));
+    let output = oncue(&["shard", "export", data, "--doubtful", second.to_str().unwrap()]);
+    assert_eq!(str::from_utf8(&output.stdout).unwrap(), "set k 0 0 5\r\nsaved\r\n");
+    assert!(!output.status.success() && std::fs::read_to_string(second).unwrap().contains(&value));
+}
+
+#[test]
+fn a_replica_that_falls_idle_saves_that_its_last_write_is_committed() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    let mut client = cluster.connect(0);
+    wait_until("it is saved", || client.first_line("set k 0 0 1\r\nv\r\n") == "STORED\r\n");
+    // A running server's folder is locked, so its log is read from a copy.
+    let (data, copy) = (&cluster.nodes.servers[0].data_dir, folder.path().join("copy"));
+    std::fs::create_dir_all(copy.join("log")).unwrap();
+    wait_until("an export prints it", || {
+        let file = "log/0000000000000001.raftlog";
+        std::fs::copy(data.join(file), copy.join(file)).unwrap();
+        oncue(&["shard", "export", copy.to_str().unwrap()]).stdout == b"set k 0 0 1\r\nv\r\n"
+    });
 }

@@ -9,7 +9,7 @@ use raft::eraftpb::Entry;
 use super::Replica;
 use crate::Snapshot;
 
-/// A replica's state, and the entries that it had yet to apply. Taking one copies no keys.
+/// A replica's state, and the committed entries that it had yet to apply. Taking one copies no keys.
 #[derive(Clone)]
 pub struct Estate {
     applied: Snapshot,
@@ -24,8 +24,7 @@ impl Estate {
         (self.applied.epoch, end) > (other.epoch, other.state.summary.index)
     }
 
-    /// Applies every entry, committed or not, as an export does. No replica may be started from the
-    /// result.
+    /// Applies them. No replica may be started from the result.
     pub fn into_snapshot(self) -> Snapshot {
         let Self { mut applied, entries } = self;
         // One that is malformed stays in the copy's log, where an export reports it.
@@ -43,8 +42,12 @@ impl fmt::Debug for Estate {
 impl Replica {
     /// `None` if it has nothing that belongs on a disk.
     pub fn estate(&self) -> Option<Box<Estate>> {
-        (!self.is_volatile() && self.node.store().last() > 0)
-            .then(|| Box::new(Estate { applied: self.snapshot(), entries: self.unapplied() }))
+        (!self.is_volatile() && self.node.store().last() > 0).then(|| {
+            let mut entries = self.unapplied();
+            // In a snapshot, the others would pass for saved.
+            entries.retain(|entry| entry.index <= self.node.raft.raft_log.committed);
+            Box::new(Estate { applied: self.snapshot(), entries })
+        })
     }
 
     pub(super) fn unapplied(&self) -> Vec<Entry> {

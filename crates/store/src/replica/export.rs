@@ -1,13 +1,13 @@
 //! Getting the keys out of data that no replica will run on again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::eraftpb::Entry;
 
 use super::marks::is_divergent;
-use super::{Disk, Promises, Recovery, Settings};
-use crate::state::{Replay, Summary};
+use super::{Disk, Promises, Recovery, Replica, Settings};
+use crate::state::{Action, Command, Replay, Summary};
 use crate::table::{Item, NEVER_MS};
 use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Unsure, Value};
 
@@ -36,7 +36,52 @@ impl Snapshot {
     }
 }
 
+impl Promises {
+    /// Their term, and how far the log was then known to be committed. A shard's only replica
+    /// commits whatever it has flushed.
+    pub fn commit_in_term(&self) -> (u64, u64) {
+        let is_alone = self.roster.members[1..].iter().all(|it| *it == Member::default());
+        if is_alone { (0, u64::MAX) } else { (self.term, self.commit) }
+    }
+}
+
+impl Replica {
+    /// Saves how far the log is committed, unless the disk says so already. Only an export needs
+    /// that, to tell the last saved writes from ones that never were. Call it now and then.
+    pub fn save_commit(&mut self) {
+        if !self.is_volatile() && self.promises.commit < self.node.raft.raft_log.committed {
+            self.save_promises();
+        }
+    }
+}
+
 impl Recovery {
+    /// The indices of the writes after `snapshot` that nothing shows to have been committed.
+    /// `commit_by` gives the commit index that can vouch for an entry of a term.
+    pub fn unconfirmed_writes(
+        snapshot: Option<&Snapshot>,
+        entries: &BTreeMap<u64, Entry>,
+        commit_by: impl Fn(u64) -> u64,
+    ) -> BTreeSet<u64> {
+        let applied = snapshot.map_or(0, |snapshot| snapshot.state.summary.index);
+        let (mut unconfirmed, mut sure_next) = (BTreeSet::new(), None::<&Entry>);
+        for (&index, entry) in entries.iter().rev().take_while(|it| *it.0 > applied) {
+            // A term begins with an empty entry. If that is lost, those that it replaced are back.
+            let leads_to = |next: &Entry| {
+                next.term == entry.term
+                    || next.data.is_empty() && next.index.checked_sub(1) == Some(index)
+            };
+            let is_sure = index <= commit_by(entry.term) || sure_next.is_some_and(leads_to);
+            sure_next = is_sure.then_some(entry);
+            let is_write =
+                |it: Command| matches!(it.action, Action::Write(_) | Action::Proxied { .. });
+            if !is_sure && Command::of(entry).ok().flatten().is_some_and(is_write) {
+                unconfirmed.insert(index);
+            }
+        }
+        unconfirmed
+    }
+
     /// Applies every entry that there is, committed or not, and says whether none was missing. No
     /// replica may be started from the result. The snapshot comes with whether it is whole.
     pub fn salvage(

@@ -19,12 +19,9 @@ use crate::{Error, ShardMap};
 /// The keys in a stopped server's data folder, or in one of the things inside its `set-aside/` or
 /// `damaged/`.
 ///
-/// The whole log is applied, since a replica learns only later that an entry was saved. So the last
-/// few writes may be ones that no client saw acknowledged. Each value has the time to live that it
-/// had left then.
-///
-/// Some values of a damaged copy may be ones that the cache never held. They are given apart, as
-/// [`Export::doubtful_values`].
+/// Each value has the time to live that it has left. Some values of a damaged copy may be ones that
+/// the cache never held, and so may those of a log's last writes, since a replica learns only later
+/// that one was saved. They are given apart, as [`Export::doubtful_values`].
 #[derive(Default)]
 pub struct Export {
     /// What could not be read, in an operator's words. Unless this is empty, keys may be missing,
@@ -106,6 +103,11 @@ impl Export {
                  cache always looks so, since it keeps no keys on disk"
             ));
         }
+        if let count @ 1.. = export.shards.iter().filter(|it| it.1.has_unconfirmed()).count() {
+            export.gaps.push(format!(
+                "{count} of its replicas had not learnt whether their last writes were saved"
+            ));
+        }
         if let count @ 1.. = export.doubtful_values().count() {
             export.gaps.push(format!("{count} values are doubtful"));
         }
@@ -135,9 +137,10 @@ impl Export {
         })
     }
 
-    /// The values that the cache may have held, or may never have: those of writes whose outcome
-    /// depends on what is lost, of records that a client's value could have passed for, and those
-    /// that a flush has left in doubt. If a key comes twice, the later value is the likelier.
+    /// The values that the cache may have held, or may never have: those of writes that may not
+    /// have been saved, or whose outcome depends on what is lost, of records that a client's value
+    /// could have passed for, and those that a flush has left in doubt. If a key comes twice, the
+    /// later value is the likelier.
     pub fn doubtful_values(&self) -> impl Iterator<Item = (Vec<u8>, Value)> {
         self.placed_doubtful_values().map(|(_, key, value)| (key, value))
     }

@@ -1,5 +1,5 @@
 //! What is left of one shard in a copy, run once for the values that the cache surely held, and
-//! after a loss twice more for those that it may have.
+//! again for those that it may have: if its last writes are unconfirmed, and twice after a loss.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -39,6 +39,8 @@ type Run = Vec<Recovery>;
 
 pub(super) struct Replayed {
     sure: Run,
+    /// The same with the writes that may not have been saved, if there are any.
+    with_unconfirmed: Option<Run>,
     /// The likeliest is last.
     guesses: Vec<Run>,
     pub(super) has_whole_log: bool,
@@ -52,7 +54,18 @@ impl Replayed {
         };
         let mut entries = log.entries.clone();
         entries.retain(|index, _| !log.unproved.contains(index));
-        let (sure, has_whole_log) = run((proved, is_whole), log.promises, entries, Unsure::LeftOut);
+        let run_proved = |entries| run((proved, is_whole), log.promises, entries, Unsure::LeftOut);
+        let unconfirmed = Recovery::unconfirmed_writes(proved, &entries, |it| log.commit_by(it));
+        let confirmed = (!unconfirmed.is_empty()).then(|| {
+            let mut entries = entries.clone();
+            entries.retain(|index, _| !unconfirmed.contains(index));
+            run_proved(entries).0
+        });
+        let (all, has_whole_log) = run_proved(entries);
+        let (sure, with_unconfirmed) = match confirmed {
+            Some(confirmed) => (confirmed, Some(all)),
+            None => (all, None),
+        };
         let guess = |unsure| {
             run((snapshot.fullest(), is_whole), log.promises, log.entries.clone(), unsure).0
         };
@@ -60,12 +73,21 @@ impl Replayed {
             true => Vec::new(),
             false => [Unsure::Stored, Unsure::Run].map(guess).into(),
         };
-        Self { sure, guesses, has_whole_log }
+        Self { sure, with_unconfirmed, guesses, has_whole_log }
     }
 
-    /// The replica, as far as it is sure.
+    /// The replica, at the end of its log.
     pub(super) fn recovery(&self) -> &Recovery {
-        self.sure.last().expect("a run ends with the log")
+        self.with_unconfirmed
+            .as_ref()
+            .unwrap_or(&self.sure)
+            .last()
+            .expect("a run ends with the log")
+    }
+
+    /// Whether its log has writes that may not have been saved.
+    pub(super) fn has_unconfirmed(&self) -> bool {
+        self.with_unconfirmed.is_some()
     }
 
     pub(super) fn into_values(self, now: HostClocks) -> impl Iterator<Item = (Vec<u8>, Value)> {
@@ -79,17 +101,18 @@ impl Replayed {
         let name =
             |(key, it): &(Vec<u8>, Value)| xxh3_128(&encode(&(key, it.flags, xxh3_128(&it.bytes))));
         let values = move |part: &Recovery| part.values(now).chain(part.doubtful_values(now));
-        let sure = self.sure.iter().filter(|_| !self.guesses.is_empty());
+        let guesses = Vec::from_iter(self.with_unconfirmed.iter().chain(&self.guesses).flatten());
+        let sure = self.sure.iter().filter(|_| !guesses.is_empty());
         let mut given =
             HashSet::<_>::from_iter(sure.flat_map(|it| it.values(now)).map(|it| name(&it)));
         // A value that several guesses have is given with the likeliest.
-        let mut own = Vec::from_iter(self.guesses.iter().flatten().rev().map(|part| {
+        let mut own = Vec::from_iter(guesses.into_iter().rev().map(|part| {
             let names = values(part).map(|it| name(&it)).filter(|&it| given.insert(it));
             (part, HashSet::<_>::from_iter(names))
         }));
         own.reverse();
-        let flushed =
-            self.recovery().doubtful_values(now).filter(move |it| !given.contains(&name(it)));
+        let flushed = self.sure.last().into_iter().flat_map(move |it| it.doubtful_values(now));
+        let flushed = flushed.filter(move |it| !given.contains(&name(it)));
         let guessed = own.into_iter().flat_map(move |(part, names)| {
             values(part).filter(move |it| names.contains(&name(it)))
         });

@@ -34,6 +34,10 @@ pub(super) struct ShardLog {
     /// The indices of those for which a client's value could have passed.
     pub(super) unproved: BTreeSet<u64>,
     pub(super) promises: Option<Promises>,
+    /// How far it was known to be committed at the end of each term.
+    commits: BTreeMap<u64, u64>,
+    /// Some of its batches may be missing.
+    is_damaged: bool,
     promises_hash: u64,
     floor: u64,
     /// The entries up to here are copies that a purge made.
@@ -79,6 +83,13 @@ pub(super) fn find_identity(folder: &Path) -> io::Result<Option<Vec<u8>>> {
 }
 
 impl ShardLog {
+    /// Up to which index an entry of this term is known to have been committed. In a damaged log, a
+    /// later term's commit may be of lost entries that replaced it.
+    pub(super) fn commit_by(&self, term: u64) -> u64 {
+        let term = if self.is_damaged { term } else { u64::MAX };
+        self.commits.range(..=term).next_back().map_or(0, |(_, &commit)| commit)
+    }
+
     /// A copy of what is there already ends nothing, since a crash may have cut its purge short.
     fn add(&mut self, index: u64, entry: Entry, (is_copy, is_proved): (bool, bool)) {
         if is_proved {
@@ -110,6 +121,7 @@ impl Salvage {
         salvage.has_a_gap |= salvage.last_flush.has_a_hole;
         for log in salvage.shards.values_mut() {
             salvage.last_flush.has_been_used |= log.promises.is_some_and(|it| it.has_term());
+            log.is_damaged = salvage.has_a_gap || !salvage.damaged.is_empty();
             let first_live = floor::first_live(log.floor, log.promises, log.last_copy);
             log.entries = log.entries.split_off(&first_live);
         }
@@ -188,6 +200,7 @@ impl Salvage {
                 (PAIR, PUT) => match (part(index)?, part(index)?) {
                     (PROMISES, bytes) => {
                         shard.promises = decode_record(bytes).ok();
+                        shard.commits.extend(shard.promises.map(|it| it.commit_in_term()));
                         // Those that cannot be read count as missing.
                         shard.promises_hash =
                             shard.promises.map_or(0, |_| hash_of_promises(bytes, id));
