@@ -22,6 +22,7 @@ mod parting;
 mod pipeline;
 mod queue;
 mod readiness;
+mod recounts;
 mod refresh;
 mod reply;
 mod seats;
@@ -60,6 +61,7 @@ use door::Door;
 use memory::Pool;
 pub use monitor::Monitor;
 pub use readiness::Readiness;
+use recounts::Recounts;
 use seats::{Progress, Seats};
 use silence::Silence;
 use stats::{Counter, Stats};
@@ -137,6 +139,7 @@ struct Shared {
     silence: Arc<Silence>,
     pulse: Arc<Pulse>,
     authors: Arc<Authors>,
+    recounts: Recounts,
     turns: Turns,
     window: Arc<Window>,
     timeout: Duration,
@@ -160,6 +163,7 @@ impl Shared {
             stats,
             pool,
             authors: Authors::new(own_session.shards()),
+            recounts: Recounts::default(),
             is_volatile: own_session.is_volatile(),
             silence: Silence::new(own_session, limits.timeout),
             pulse: Pulse::new(),

@@ -25,6 +25,11 @@ pub trait Store: Clone + Send + Sync + 'static {
         false
     }
 
+    /// As [`Session::has_short_versions`].
+    fn has_short_versions(&self) -> bool {
+        false
+    }
+
     /// As [`Session::write_to`].
     fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>>;
 
@@ -71,6 +76,10 @@ impl Store for Session {
 
     fn is_volatile(&self) -> bool {
         self.class() == oncue_cache::Class::Volatile
+    }
+
+    fn has_short_versions(&self) -> bool {
+        Session::has_short_versions(self)
     }
 
     fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {

@@ -11,6 +11,25 @@ pub const KEY_BYTES_MAX: usize = 250;
 /// The longest value.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 
+/// The upper half of a condition that names a short version. No shard's versions come near it.
+const SHORT_MARK: u64 = 0xffff_fffe << 32;
+/// A short version is never 0, which stands for none.
+const SHORT_VERSIONS: u64 = u32::MAX as u64;
+
+/// The version that a condition names, if its key's value has the `present` one. A short version
+/// stands for the latest that it can have been taken from.
+pub(crate) fn named_version(condition: u64, present: u64) -> u64 {
+    match u32::try_from(condition ^ SHORT_MARK).map(u64::from) {
+        Ok(short) => short + present.saturating_sub(short) / SHORT_VERSIONS * SHORT_VERSIONS,
+        Err(_) => condition,
+    }
+}
+
+/// Whether a condition names this `version`.
+pub(crate) fn names(condition: u64, version: u64) -> bool {
+    named_version(condition, version) == version
+}
+
 /// One change to one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
@@ -64,6 +83,26 @@ impl Change {
     /// Does `edit`, unless `cas` names a version and the key's value has another.
     pub fn edit(cas: Option<u64>, edit: Edit) -> Self {
         Self::Conditional(Box::new(Conditional { cas, edit }))
+    }
+
+    /// A version for a client that can hold only 32 bits. One that fits in those is its own.
+    #[doc(hidden)]
+    pub fn short_version(version: u64) -> u32 {
+        version.checked_sub(1).map_or(0, |it| (it % SHORT_VERSIONS) as u32 + 1)
+    }
+
+    /// Has its condition name a [short version](Self::short_version), if it can be one. That needs
+    /// format 14.
+    #[doc(hidden)]
+    pub fn take_version_for_short(&mut self) {
+        let condition = match self {
+            Self::Cas(_, cas) => Some(cas),
+            Self::Conditional(change) => change.cas.as_mut(),
+            _ => None,
+        };
+        if let Some(cas @ 1..=SHORT_VERSIONS) = condition {
+            *cas |= SHORT_MARK;
+        }
     }
 
     /// The next step in giving back a claim, after this change, which made the claim or was the

@@ -177,9 +177,13 @@ impl Cache {
         self.timeouts.map_or(WRITE_TIMEOUT, |(_, write)| write)
     }
 
+    pub(super) fn format(&self) -> u32 {
+        self.format.load(Ordering::Relaxed)
+    }
+
     /// What a write of this `connection` that starts now may say of itself.
     pub(super) fn source(&self, connection: u32) -> Option<oncue_store::Source> {
-        let format = self.format.load(Ordering::Relaxed);
+        let format = self.format();
         let has_base = format >= 14;
         (format >= 13).then(|| oncue_store::Source { at: crate::now(), connection, has_base })
     }

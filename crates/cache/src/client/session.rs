@@ -192,6 +192,12 @@ impl Session {
         self.routes.cache.class
     }
 
+    /// Whether its shards take [short versions](crate::Change::short_version), which needs format 14.
+    #[doc(hidden)]
+    pub fn has_short_versions(&self) -> bool {
+        self.routes.cache.format() >= 14
+    }
+
     fn shard_of(&self, key: &[u8]) -> usize {
         self.routes.cache.shard_of(key)
     }

@@ -24,6 +24,8 @@ pub struct Echo {
     pub is_quiet: bool,
     /// `H`, which is not memcached's: the shard that an exported key was in, and of how many.
     pub shard: Option<(u32, u32)>,
+    /// `c` is to fit in 32 bits, since meta-memcache drops a wider one and its condition.
+    pub has_short_version: bool,
 }
 
 /// One flag of a reply.

@@ -48,6 +48,12 @@ pub struct Request {
 }
 
 impl Request {
+    /// Its write, if it is a text or binary one that has a reply.
+    pub(crate) fn awaited_plain_write(&self) -> Option<&Write> {
+        let Command::Write(write) = &self.command else { return None };
+        (!self.is_unheeded()).then_some(write)
+    }
+
     /// Whether it is a change whose client may never look at an error.
     pub(crate) fn is_unheeded(&self) -> bool {
         self.noreply
@@ -105,6 +111,16 @@ pub enum Command {
 }
 
 impl Command {
+    /// Has a meta command name and show [short versions](oncue_cache::Change::short_version).
+    pub(crate) fn shorten_versions(&mut self) {
+        if let Self::MetaGet { echo, .. } | Self::MetaWrite { echo, .. } = self {
+            echo.has_short_version = true;
+        }
+        if let Self::MetaWrite { write, .. } = self {
+            write.change.take_version_for_short();
+        }
+    }
+
     /// Whether it changes one key, and reads none.
     pub(crate) fn is_write(&self) -> bool {
         matches!(self, Self::Write(_) | Self::MetaWrite { .. } | Self::Oversized(_))

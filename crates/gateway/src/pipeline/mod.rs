@@ -347,6 +347,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 }
 
+impl<Session> Drop for Pipeline<'_, Session> {
+    fn drop(&mut self) {
+        self.queue.close(&self.shared.recounts);
+    }
+}
+
 /// Moves the `mean` size of a connection's values towards that of one more.
 fn note_size(mean: &mut Option<usize>, result: &Result<Answer, Failure>) {
     if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {

@@ -12,6 +12,7 @@ use crate::clock;
 use crate::memory::Charge;
 use crate::parser::{Command, Rejection, Request};
 use crate::queue::Load;
+use crate::recounts::CounterKey;
 use crate::reply::{self, Form, Work};
 use crate::stats::{Counter, Kind};
 use crate::step::{Action, Failure, Place, Step};
@@ -123,12 +124,30 @@ impl<Session: Store> Pipeline<'_, Session> {
         if request.is_unheeded() || self.steps_in(&request.command) == 0 {
             return self.start(request, (deadline, timing), now);
         }
+        let failure = self.refusal_of(&request, now).unwrap_or(Failure::Busy);
+        self.fail(request, failure, deadline, now);
+    }
+
+    /// Why it must not run, if its client could then [count twice](crate::recounts).
+    fn refusal_of(&self, request: &Request, now: Time) -> Option<Failure> {
+        let write = request.awaited_plain_write()?;
+        // In the binary protocol, that client goes on after the usual status for this.
+        self.shared.recounts.refuses(write, now).then(|| Failure::Error("busy".into()))
+    }
+
+    fn counter_of(&self, request: &Request) -> Option<CounterKey> {
+        self.shared.recounts.counter_of(request.awaited_plain_write()?)
+    }
+
+    fn fail(&mut self, request: Request, failure: Failure, deadline: Time, now: Time) {
         self.count(&request.command);
+        let counter = self.counter_of(&request);
         let mut charge = Charge::new(&self.account);
         charge.set(STEP_COST_BYTES);
         let form = (Form::Nothing, request.frame);
         self.queue.push(form, request.noreply, Load::default(), (now, deadline), charge);
-        self.queue.refuse_last();
+        self.queue.set_counter_of_last(counter);
+        self.queue.refuse_last(failure);
     }
 
     /// Starts as much of a request as may start.
@@ -143,7 +162,14 @@ impl<Session: Store> Pipeline<'_, Session> {
         if !is_unheeded && self.queue.is_cut_before_next() {
             return;
         }
+        if let Some(failure) = self.refusal_of(&request, now) {
+            return self.fail(request, failure, deadline, now);
+        }
+        let counter = self.counter_of(&request);
         let Request { mut command, noreply, frame } = request;
+        if self.calls.session.has_short_versions() {
+            command.shorten_versions();
+        }
         let chosen = if let Command::MetaWrite { echo, .. } = &command { echo.shard } else { None };
         if chosen.is_some_and(|(_, count)| count as usize != self.calls.session.shards()) {
             command = Command::Rejected(Rejection::OtherShardCount);
@@ -173,6 +199,7 @@ impl<Session: Store> Pipeline<'_, Session> {
             charge.set(STEP_COST_BYTES);
         }
         let request = self.queue.push((form, frame), noreply, load, (now, deadline), charge);
+        self.queue.set_counter_of_last(counter);
         if let Some(why) = dropped_for {
             self.drop_write(request, &reply::rejection(why));
         }

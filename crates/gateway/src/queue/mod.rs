@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use self::departed::Departed;
 use crate::memory::Charge;
 use crate::parser::{Frame, Operation, Rejection};
+use crate::recounts::{CounterKey, Counts, Recounts};
 use crate::reply::{self, Form, binary};
 use crate::stats::{Counter, Stats};
 use crate::step::{Answer, Failure, Place};
@@ -38,7 +39,8 @@ pub(crate) struct Queue {
     /// A quiet read that has failed, and whose error waits for the end of its batch.
     failed_read: Option<Box<Slot>>,
     /// That of its last binary request.
-    last_opaque: u32,
+    last_opaque: Option<u32>,
+    counts: Counts,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -67,6 +69,10 @@ struct Slot {
     frame: Option<Box<Frame>>,
     /// Its client is known by its count of requests in the opaque's upper half, even as that wraps.
     is_of_libmemcached: bool,
+    /// Nothing shows which client it is of, since no request has come before its opaque of 0.
+    is_of_any_client: bool,
+    /// Its key, if it is an `incr` or `decr` that has a reply.
+    counter: Option<CounterKey>,
     noreply: bool,
     deadline: Time,
     started_at: Time,
@@ -108,8 +114,10 @@ impl Queue {
         self.load.reads += load.reads;
         self.load.writes += load.writes;
         self.load.write_bytes += load.write_bytes;
+        let is_of_any_client =
+            self.last_opaque.is_none() && frame.as_ref().is_some_and(|frame| frame.opaque == 0);
         let is_of_libmemcached = frame.as_ref().is_some_and(|frame| {
-            let last = std::mem::replace(&mut self.last_opaque, frame.opaque);
+            let last = self.last_opaque.replace(frame.opaque).unwrap_or(0);
             let opaque = if frame.opaque == 0 { last } else { frame.opaque };
             opaque != 0 && opaque as u16 == 0
         });
@@ -117,6 +125,8 @@ impl Queue {
             form,
             frame,
             is_of_libmemcached,
+            is_of_any_client,
+            counter: None,
             noreply,
             deadline,
             started_at,
@@ -292,8 +302,18 @@ impl Queue {
     }
 
     /// Fails the newest request, which has no steps.
-    pub(crate) fn refuse_last(&mut self) {
-        self.slots.back_mut().expect("it has just been pushed").failure = Some(Failure::Busy);
+    pub(crate) fn refuse_last(&mut self, failure: Failure) {
+        self.slots.back_mut().expect("it has just been pushed").failure = Some(failure);
+    }
+
+    /// Says which key the newest request counts, if any.
+    pub(crate) fn set_counter_of_last(&mut self, key: Option<CounterKey>) {
+        self.slots.back_mut().expect("it has just been pushed").counter = key;
+    }
+
+    /// Its connection has ended.
+    pub(crate) fn close(&self, recounts: &Recounts) {
+        self.counts.close(recounts, clock::now());
     }
 
     /// Whether the oldest request, a write that has not ended, is waited for no longer. A quiet one
@@ -350,6 +370,10 @@ impl Queue {
             }
             has_put = true;
             let (is_cut, slot) = (self.has_said_all(), &mut self.slots[0]);
+            if !slot.is_in_background() {
+                let ending = (slot.counter.take(), slot.failure.as_ref());
+                self.counts.note_end(ending, &shared.recounts, || *now);
+            }
             let departs = slot.open_steps > 0;
             if departs {
                 self.departed.add(self.first_request, slot.open_steps, slot.noreply);
@@ -414,7 +438,11 @@ impl Slot {
     /// libmemcached, which pylibmc and PHP use, mostly takes a read's error for a miss, and notices
     /// only an end with no reply.
     fn failure_that_passes_for_miss(&self) -> Option<&Failure> {
-        self.keyed_read_frame().filter(|_| self.is_of_libmemcached)?;
+        self.failure_of_keyed_read().filter(|_| self.is_of_libmemcached)
+    }
+
+    fn failure_of_keyed_read(&self) -> Option<&Failure> {
+        self.keyed_read_frame()?;
         match self.form {
             Form::Rejected(Rejection::NoRoomForKeys) => Some(&Failure::OutOfMemory),
             _ => self.failure.as_ref(),
@@ -444,6 +472,12 @@ impl Slot {
 
     /// Returns whether the whole reply is in the output.
     fn put(&mut self, output: &mut Vec<u8>, bytes_max: usize, shared: &Shared) -> bool {
+        if self.is_of_any_client
+            && self.failure_of_keyed_read().is_some()
+            && let Some(frame) = &mut self.frame
+        {
+            binary::hide_from_libmemcached(frame);
+        }
         // All the answers or none, since the protocol can show one key's failure only as a miss.
         if let Some(failure) = self.failure.take() {
             self.put_failure(output, failure, shared);

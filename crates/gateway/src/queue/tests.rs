@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_lite::future::poll_once;
 use futures_lite::stream;
 use oncue::{Outcome, Time};
-use oncue_cache::{Change, Portion, Reply, Retry, Write};
+use oncue_cache::{Change, Portion, Reply, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::Notify;
 
@@ -23,6 +23,7 @@ const INCREMENT: u8 = 0x05;
 const NO_OP: u8 = 0x0a;
 const GET_WITH_KEY: u8 = 0x0c;
 const GET_WITH_KEY_QUIETLY: u8 = 0x0d;
+const SET_QUIETLY: u8 = 0x11;
 const DELETE_QUIETLY: u8 = 0x14;
 const NOT_FOUND: u8 = 0x01;
 const READ_FAILED: u8 = 0x84;
@@ -145,7 +146,9 @@ async fn any_other_failed_batch_has_its_error_and_then_the_end() {
     marked[12] = 1;
     for end in [request(NO_OP, 0, ""), request(GET, 0, "good"), marked, Vec::new()] {
         let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
-        client.write_all(&[request(GET_WITH_KEY_QUIETLY, 0, "bad"), end].concat()).await.unwrap();
+        let requests = [request(NO_OP, 0, ""), request(GET_WITH_KEY_QUIETLY, 0, "bad"), end];
+        client.write_all(&requests.concat()).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((NO_OP, 0)));
         assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY_QUIETLY, READ_FAILED)));
         assert_eq!(reply(&mut client).await, None);
     }
@@ -181,6 +184,23 @@ async fn a_failed_binary_read_of_libmemcached_is_no_miss_when_its_count_wraps() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_first_read_with_an_opaque_of_0_has_an_error_that_libmemcached_passes_over() {
+    let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+    for opcode in [SET_QUIETLY, GET_WITH_KEY] {
+        client.write_all(&request(GET_WITH_KEY, 0, "bad")).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((opcode, READ_FAILED)));
+    }
+    let mut counted = request(NO_OP, 0, "");
+    counted[13] = 1;
+    for end in [counted, Vec::new()] {
+        let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+        client.write_all(&[request(GET_WITH_KEY_QUIETLY, 0, "bad"), end].concat()).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((SET_QUIETLY, READ_FAILED)));
+        assert_eq!(reply(&mut client).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
     let (store, (mut client, stream)) = (Faulty(Outcome::Timeout, Arc::default()), duplex(1 << 10));
     let shared = Shared::new(Limits::default(), store.clone());
@@ -194,46 +214,4 @@ async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
     })
     .await;
     assert_eq!(poll_once(reply(&mut client)).await, Some(None));
-}
-
-/// The reply to a write that is in doubt comes only if the write is tried until its outcome is
-/// known.
-#[derive(Clone)]
-struct Stalling;
-
-impl Store for Stalling {
-    fn shards(&self) -> usize {
-        1
-    }
-
-    fn write_by(&self, _: Time, _: usize, _: Write) -> Call<Outcome<Reply>> {
-        Box::pin(async { Outcome::Timeout })
-    }
-
-    fn write_retrying(
-        &self,
-        at: Time,
-        _: usize,
-        write: Write,
-        retry: Retry,
-    ) -> Call<Outcome<Reply>> {
-        match retry {
-            Retry::Briefly => self.write_by(at, 0, write),
-            _ => Box::pin(async { Outcome::Response(Ok(Reply::Number(1))) }),
-        }
-    }
-
-    fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
-        unreachable!("nothing is read")
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "known bug: spymemcached-counts-twice"]
-async fn a_count_that_runs_in_a_stall_has_no_error_after_which_its_client_would_count_again() {
-    let ((mut client, stream), mut line) = (duplex(1 << 10), [0; 3]);
-    tokio::spawn(serve_one(stream, Stalling, Limits::default()));
-    client.write_all(b"incr k 1\r\n").await.unwrap();
-    client.read_exact(&mut line).await.unwrap();
-    assert_eq!(&line, b"1\r\n");
 }

@@ -65,6 +65,13 @@ pub(crate) fn is_success(result: &Result<Answer, Failure>) -> bool {
     matches!(result, Ok(Answer::Written(Stored { .. } | Counted { .. } | Deleted | Flushed)))
 }
 
+/// libmemcached passes over the error of a quiet `set`, where it would take a read's for a miss. It
+/// then fails at the connection's end or its own timeout. Other clients go by the status.
+pub(crate) fn hide_from_libmemcached(frame: &mut Frame) {
+    const SET_QUIETLY: u8 = 0x11;
+    frame.opcode = SET_QUIETLY;
+}
+
 pub(crate) fn put_failure(output: &mut Vec<u8>, frame: &Frame, failure: &Failure) {
     // spymemcached takes a read's two temporary failures for a miss.
     let unless_read = |status| match frame.operation {

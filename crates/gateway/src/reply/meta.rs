@@ -1,6 +1,6 @@
 //! The replies to meta commands: a code, the fields that were asked for, and maybe a value.
 
-use oncue_cache::{Reply, Ttl};
+use oncue_cache::{Change, Reply, Ttl};
 
 use super::{put_line, put_number, put_written};
 use crate::parser::{Echo, Field};
@@ -39,7 +39,7 @@ pub(super) fn put(output: &mut Vec<u8>, echo: &Echo, answer: &Answer) {
         Answer::Written(error) => return put_written(output, error),
     };
     output.extend_from_slice(code.as_bytes());
-    echo.fields.iter().for_each(|field| put_field(output, field, facts));
+    put_fields(output, echo, facts);
     put_line(output, "");
 }
 
@@ -61,12 +61,19 @@ fn put_found(
     } else {
         output.extend_from_slice(b"HD");
     }
-    echo.fields.iter().for_each(|field| put_field(output, field, Some(facts)));
+    put_fields(output, echo, Some(facts));
     output.extend(marks.iter().filter(|(is_set, _)| *is_set).flat_map(|(_, mark)| *mark));
     put_line(output, "");
     if echo.with_value {
         put_line(output, value);
     }
+}
+
+fn put_fields(output: &mut Vec<u8>, echo: &Echo, mut facts: Option<Facts>) {
+    if let Some(Facts { cas, .. }) = facts.as_mut().filter(|_| echo.has_short_version) {
+        *cas = Change::short_version(*cas).into();
+    }
+    echo.fields.iter().for_each(|field| put_field(output, field, facts));
 }
 
 fn put_field(output: &mut Vec<u8>, field: &Field, facts: Option<Facts>) {
@@ -84,6 +91,64 @@ fn put_field(output: &mut Vec<u8>, field: &Field, facts: Option<Facts>) {
                 Some(seconds) => put_number(output, " t", seconds),
                 None => output.extend_from_slice(b" t-1"),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures_lite::stream;
+    use oncue::{Outcome, Time};
+    use oncue_cache::{Entry, Portion, Value, Write};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+    use crate::{Call, Limits, Portions, Store, serve_one};
+
+    /// It is 6 in 32 bits.
+    const VERSION: u64 = (1 << 32) + 5;
+
+    /// Its one value has [`VERSION`]. It says whether it takes short ones.
+    #[derive(Clone)]
+    struct Old(bool);
+
+    impl Store for Old {
+        fn shards(&self) -> usize {
+            1
+        }
+
+        fn has_short_versions(&self) -> bool {
+            self.0
+        }
+
+        fn write_by(&self, _: Time, _: usize, write: Write) -> Call<Outcome<Reply>> {
+            let [wide, mut short] = [VERSION, 6].map(|cas| Change::Cas(Value::default(), cas));
+            short.take_version_for_short();
+            let matches = [wide, short].contains(&write.change);
+            let reply = if matches { Reply::Stored { cas: VERSION } } else { Reply::Exists };
+            Box::pin(async move { Outcome::Response(Ok(reply)) })
+        }
+
+        fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
+            let entries = vec![Some(Entry { cas: VERSION, ..Entry::default() })];
+            let outcome = Outcome::Response(Ok(entries));
+            Box::pin(stream::once(Portion { indexes: vec![0], outcome }))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_meta_commands_have_versions_of_32_bits_and_only_from_format_14() {
+        let text = format!("VALUE k 0 0 {VERSION}\r\n\r\nEND\r\nEXISTS\r\n");
+        for (is_short, meta) in
+            [(true, "HD c6\r\nHD c6\r\n".into()), (false, format!("HD c{VERSION}\r\nEX c0\r\n"))]
+        {
+            let ((mut client, stream), mut replies) = (duplex(1 << 10), String::new());
+            tokio::spawn(serve_one(stream, Old(is_short), Limits::default()));
+            let requests = "mg k c\r\nms k 0 C6 c\r\n\r\ngets k\r\ncas k 0 0 0 6\r\n\r\nquit\r\n";
+            client.write_all(requests.as_bytes()).await.unwrap();
+            client.read_to_string(&mut replies).await.unwrap();
+            assert_eq!(replies, meta + &text);
         }
     }
 }

@@ -2,13 +2,15 @@
 
 use super::State;
 use crate::table::{Header, Item};
+use crate::write::named_version;
 use crate::{Conditional, Edit, Marks, Reply, Ttl, Value};
 
 impl State {
     pub(super) fn edit(&mut self, key: &[u8], change: &Conditional, old: Option<Item>) -> Reply {
         let Some(old) = old else { return self.edit_absent(key, &change.edit) };
         let (header, value) = (old.header(), old.as_ref().value);
-        match (&change.edit, change.cas.filter(|&cas| cas != header.cas)) {
+        let named = change.cas.map(|cas| named_version(cas, header.cas));
+        match (&change.edit, named.filter(|&cas| cas != header.cas)) {
             (Edit::Refill(new), Some(cas)) if cas < header.cas => {
                 let marks = Marks { is_stale: true, ..header.marks };
                 let reply = self.put(key, &new.bytes, (new.flags, marks), header.expires_ms);

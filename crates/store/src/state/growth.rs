@@ -2,6 +2,7 @@
 
 use super::State;
 use super::edits::counted;
+use crate::write::named_version;
 use crate::{Change, Edit, ItemRef, Write};
 
 /// What a write would do to the value that its key has now.
@@ -31,7 +32,8 @@ impl State {
 fn effect(write: &Write, old: Option<ItemRef<'_>>) -> Effect {
     let stores_if =
         |holds, bytes| if holds { Effect::Stores(bytes) } else { Effect::Declines(bytes) };
-    let is_at = |cas: Option<u64>| old.is_some_and(|old| cas.is_none_or(|cas| cas == old.cas));
+    let named = |cas: Option<u64>| Some(named_version(cas?, old?.cas));
+    let is_at = |cas| old.is_some_and(|old| named(cas).is_none_or(|cas| cas == old.cas));
     let count = |step, is_down| match old.and_then(|old| counted(old.value, step, is_down)) {
         Some(number) => Effect::Stores(number.to_string().len()),
         None => Effect::Nothing,
@@ -49,7 +51,9 @@ fn effect(write: &Write, old: Option<ItemRef<'_>>) -> Effect {
         Change::Delete | Change::Touch(_) | Change::FlushAll(_) => Effect::Nothing,
         Change::Conditional(change) => match change.edit {
             Edit::Append(_) | Edit::Prepend(_) => stores_if(is_at(change.cas), joined_bytes),
-            Edit::Refill(_) => stores_if(old.is_some_and(|old| change.cas <= Some(old.cas)), bytes),
+            Edit::Refill(_) => {
+                stores_if(old.is_some_and(|old| named(change.cas) <= Some(old.cas)), bytes)
+            }
             Edit::Lease(_) => stores_if(old.is_none(), 0),
             Edit::Count { step, is_down, initial, .. }
             | Edit::FormerCount(step, is_down, _, initial) => match (old, initial) {

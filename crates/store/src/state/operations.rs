@@ -72,7 +72,7 @@ impl State {
                 Reply::NotStored
             }
             (_, None) => Reply::NotFound,
-            (Change::Cas(value, cas), Some(old)) if old.header().cas == *cas => {
+            (Change::Cas(value, cas), Some(old)) if crate::write::names(*cas, old.header().cas) => {
                 self.store(key, value)
             }
             (Change::Cas(..), Some(_)) => Reply::Exists,

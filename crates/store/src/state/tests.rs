@@ -402,3 +402,65 @@ fn a_late_write_that_has_a_rival_in_a_volatile_shard_leaves_neither_value_and_do
     run(&mut state, "k", Change::Set(Value::default()));
     assert!(matches!(late_set(&mut state, 1, true), (Reply::Stored { .. }, None)));
 }
+
+#[test]
+fn a_short_version_names_only_the_value_that_it_was_taken_from() {
+    let short = |mut change: Change| {
+        change.take_version_for_short();
+        change
+    };
+    for last_cas in [1, (1 << 32) - 3, (1 << 32) - 2, (1 << 32) - 1, 1 << 50] {
+        let state = &mut State::new(Table::new(1));
+        state.summary.last_cas = last_cas;
+        run(state, "k", Change::Set(value("first", None)));
+        let version = Change::short_version(state.summary.last_cas).into();
+        let cas = |text| short(Change::Cas(value(text, None), version));
+        assert!(matches!(run(state, "k", cas("second")), Reply::Stored { .. }), "{last_cas}");
+        assert_eq!(run(state, "k", cas("stale")), Reply::Exists);
+        assert_eq!(
+            run(state, "k", short(Change::edit(Some(version), Edit::Delete))),
+            Reply::Exists
+        );
+        run(state, "k", short(Change::edit(Some(version), Edit::Refill(value("old", None)))));
+        assert!(state.table.get(b"k", 0).unwrap().header().marks.is_stale, "{last_cas}");
+        let version = Some(Change::short_version(state.summary.last_cas).into());
+        let is_wide = version != Some(state.summary.last_cas);
+        assert!(!is_wide || run(state, "k", Change::edit(version, Edit::Delete)) == Reply::Exists);
+        assert_eq!(run(state, "k", short(Change::edit(version, Edit::Delete))), Reply::Deleted);
+    }
+}
+
+#[test]
+fn late_loads_of_ten_times_the_memorys_limit_fail_only_for_a_rival() {
+    let mut state = State::new(Table::new(1));
+    apply(&mut state, 0, Action::Remember { changes_max: 2_048, was_empty: true });
+    run(&mut state, "k", Change::Set(value("rival", None)));
+    let guard = Some(crate::origins::Guard { base: 1, horizon_ms: 0, is_held: true });
+    let load = |state: &mut State, sequence: u64, keys: Vec<String>| {
+        let origin = Origin { connection: 1 + sequence as u32 % 8, age_ms: 0, guard };
+        let (origins, writes) = keys.into_iter().map(|key| (origin, Write::set(key, ""))).unzip();
+        let request = WriteRequest { client: 900, sequence, expires_ms: 1 << 40, writes };
+        let replies = apply(state, 0, Action::Proxied { request, origins, is_volatile: false });
+        Vec::from_iter(replies.unwrap().unwrap().iter().map(|it| *it != OVERTAKEN_REPLY))
+    };
+    for sequence in 1..=640 {
+        let keys = (0..32).map(|key| format!("{sequence}.{key}")).collect();
+        assert_eq!(load(&mut state, sequence, keys), [true; 32], "{sequence}");
+    }
+    assert!(state.rivals.memory_bytes() <= 4 * 2_048 * CHANGE_BYTES);
+    let keys = ["k", "1.0", "2.0", "new"].map(String::from).into();
+    assert_eq!(load(&mut through_snapshot(&state), 641, keys), [false, true, false, true]);
+}
+
+#[test]
+fn an_entry_is_unconfirmed_beyond_the_commit_or_if_a_lost_one_may_have_replaced_it() {
+    let entry = |&(index, term): &(u64, u64)| {
+        let writes = vec![Write::set("k", "")];
+        let action = Action::Write(WriteRequest { client: 1, sequence: 1, expires_ms: 1, writes });
+        let data = encode(&Command { time_ms: 0, action, skipped_ms: 0, dates: None }).into();
+        (index, Entry { index, term, data, ..Entry::default() })
+    };
+    let entries = [(1, 1), (2, 1), (4, 2), (6, 2), (7, 2)].iter().map(entry).collect();
+    let commit_by = |term| if term == 1 { 1 } else { 6 };
+    assert_eq!(crate::Recovery::unconfirmed_writes(None, &entries, commit_by), [2, 7].into());
+}
