@@ -196,7 +196,19 @@ impl Story {
         let folders = fs::read_dir(self.disk(server).path().join("set-aside")).unwrap();
         let folders = Vec::from_iter(folders.map(|it| it.unwrap().path().display().to_string()));
         assert_eq!(folders.len(), 1, "{folders:?}");
-        printed(oncue(&["shard", "export", &folders[0]]))
+        let scratch = Scratch::new().unwrap();
+        let doubtful = scratch.path().join("doubtful");
+        let output =
+            oncue(&["shard", "export", &folders[0], "--doubtful", doubtful.to_str().unwrap()]);
+        // A replica that was killed may not have saved that its last writes were committed.
+        let (error, doubtful) = (String::from_utf8(output.stderr), fs::read_to_string(doubtful));
+        let (error, doubtful) = (error.unwrap(), doubtful.unwrap());
+        let is_unconfirmed =
+            |gap: &str| gap.contains("had not learnt") || gap.ends_with("doubtful");
+        let mut gaps = error.split(". The cache held").next().unwrap().split("; ");
+        assert!(output.status.success() || error.contains("had not learnt"), "{error}");
+        assert!(output.status.success() || gaps.all(is_unconfirmed), "{error}");
+        String::from_utf8(output.stdout).unwrap() + &doubtful
     }
 }
 

@@ -24,6 +24,12 @@ impl Estate {
         (self.applied.epoch, end) > (other.epoch, other.state.summary.index)
     }
 
+    /// The term and the index of its last entry.
+    pub fn end(&self) -> (u64, u64) {
+        let summary = &self.applied.state.summary;
+        self.entries.last().map_or((summary.term, summary.index), |last| (last.term, last.index))
+    }
+
     /// Applies them. No replica may be started from the result.
     pub fn into_snapshot(self) -> Snapshot {
         let Self { mut applied, entries } = self;

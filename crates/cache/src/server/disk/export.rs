@@ -39,6 +39,9 @@ pub struct Export {
     lost: usize,
 }
 
+/// How the name of an empty file in a copy begins. A term and an index follow.
+const COMMITTED: &str = "committed-";
+
 /// A shard's number, and how many shards its cache has.
 type Place = (usize, usize);
 
@@ -183,6 +186,8 @@ impl Export {
         let snapshots = folder.join("snapshots").read_dir().into_iter().flatten().flatten();
         let paths = snapshots.map(|entry| entry.path()).filter(|path| path.extension().is_none());
         paths.filter_map(|path| shard_of(&path)).for_each(|id| _ = logs.entry(id).or_default());
+        let commit = noted_commit(folder).filter(|_| is_set_aside);
+        logs.values_mut().for_each(|log| log.noted_commit = commit);
         let with_snapshot = |(id, log)| {
             let path = snapshot_path(folder, id);
             Ok((id, self.read_snapshot(&path, id).map_err(Error::at(&path))?, log))
@@ -275,6 +280,20 @@ impl Export {
 }
 
 type Shard = (u64, Remains, ShardLog);
+
+/// Says in a `copy` which entry its replica knew to be committed, which its log may not show.
+pub(super) fn note_commit(copy: &Path, (term, index): (u64, u64)) -> io::Result<()> {
+    File::create(copy.join(format!("{COMMITTED}{term}-{index}")))?;
+    super::folder::flush(copy)
+}
+
+fn noted_commit(copy: &Path) -> Option<(u64, u64)> {
+    copy.read_dir().ok()?.flatten().find_map(|entry| {
+        let name = entry.file_name();
+        let (term, index) = name.to_str()?.strip_prefix(COMMITTED)?.split_once('-')?;
+        term.parse().ok().zip(index.parse().ok())
+    })
+}
 
 /// The cache and the place of each shard, by the map in a folder around `path`. A shard's id is a
 /// hash of its cluster and cache, so a wrong map only names none.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use oncue_store::Estate;
 
 use super::device::DeviceReader;
-use super::export::{Export, shard_of};
+use super::export::{Export, note_commit, shard_of};
 use super::folder::{dated, snapshot_path};
 use super::log::Log;
 use super::open::Disk;
@@ -76,6 +76,7 @@ impl Disk {
 
     fn try_mend_copy(&self, copy: &Path, estate: Estate) -> io::Result<()> {
         let shard_id = shard_of(copy).expect("it is named after its shard");
+        note_commit(copy, estate.end())?;
         let path = snapshot_path(copy, shard_id);
         let file = DeviceReader::open(&path, &|_| Ok(()));
         if is_damaged(&path, file.and_then(|file| snapshots::check(file, shard_id)))? {

@@ -36,6 +36,8 @@ pub(super) struct ShardLog {
     pub(super) promises: Option<Promises>,
     /// How far it was known to be committed at the end of each term.
     commits: BTreeMap<u64, u64>,
+    /// The term and the index of an entry that is known otherwise to have been committed.
+    pub(super) noted_commit: Option<(u64, u64)>,
     /// Some of its batches may be missing.
     is_damaged: bool,
     promises_hash: u64,
@@ -86,8 +88,9 @@ impl ShardLog {
     /// Up to which index an entry of this term is known to have been committed. In a damaged log, a
     /// later term's commit may be of lost entries that replaced it.
     pub(super) fn commit_by(&self, term: u64) -> u64 {
+        let noted = self.noted_commit.filter(|it| it.0 == term).map_or(0, |it| it.1);
         let term = if self.is_damaged { term } else { u64::MAX };
-        self.commits.range(..=term).next_back().map_or(0, |(_, &commit)| commit)
+        self.commits.range(..=term).next_back().map_or(0, |(_, &commit)| commit).max(noted)
     }
 
     /// A copy of what is there already ends nothing, since a crash may have cut its purge short.

@@ -166,6 +166,22 @@ fn a_newcomer_of_one_shard_has_new_callers_only_until_a_host_that_knows_the_coun
 }
 
 #[test]
+#[ignore = "known bug: an-emptied-etcd-passes-for-a-new-one"]
+fn a_newcomer_of_one_shard_gets_no_caller_however_long_sound_hosts_are_away() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let (names, gate) = etcd.names_behind_gate();
+    let (_old, _cut) = (etcd.first_host(&names, 2), gate.lock());
+    etcd.empty();
+    let (_new, (_caller, client)) = (announce_whole(&etcd.names(), 1), caller());
+    let started = etcd.names().find("a", &client).unwrap();
+    // A new service's first host is listed within 6 s.
+    for _ in 0..150 {
+        assert_eq!(started.addresses(), []);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
+#[test]
 fn a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_back() {
     let Some(etcd) = Etcd::start_and_wait() else { return };
     let (names, gate) = etcd.names_behind_gate();
