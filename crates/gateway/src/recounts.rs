@@ -22,6 +22,8 @@ const KEYS_MAX: usize = 1 << 16;
 
 /// A client that closes at an error has read it by then.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
+/// And it usually has by then.
+const USUAL_CLOSING_TIME: Duration = Duration::from_millis(100);
 const UNHEARD_MAX: usize = 1024;
 
 /// The hash of a counter's key.
@@ -53,7 +55,7 @@ impl Recounts {
     }
 
     /// Whether it is an `add` after which its client could count twice. It is then no longer owed.
-    pub(crate) fn refuses(&self, Write { key, change }: &Write, now: Time) -> bool {
+    fn refuses(&self, Write { key, change }: &Write, now: Time) -> bool {
         let Change::Add(value) = change else { return false };
         if !str::from_utf8(&value.bytes).is_ok_and(|it| it.parse::<i64>().is_ok()) {
             return false;
@@ -102,9 +104,28 @@ pub(crate) struct Counts {
     erred_at: Option<Time>,
     /// Those that have run, and whose replies have followed that error.
     unheard: Vec<CounterKey>,
+    /// When an `add` was last refused.
+    refused_at: Option<Time>,
 }
 
 impl Counts {
+    /// Why a write that has a reply must not run. A refused `add` makes its client close. If the
+    /// counts behind it ran, their `add`s would be refused in turn, and so on for ever.
+    pub(crate) fn refusal_of(
+        &mut self,
+        write: &Write,
+        all: &Recounts,
+        now: Time,
+    ) -> Option<Failure> {
+        if all.refuses(write, now) {
+            self.refused_at = Some(now);
+            // In the binary protocol, the client counts again after the usual status for this.
+            return Some(Failure::Error("busy".into()));
+        }
+        let is_closing = self.refused_at.is_some_and(|at| now - at < USUAL_CLOSING_TIME);
+        (is_closing && all.counter_of(write).is_some()).then_some(Failure::Busy)
+    }
+
     /// A request has ended, which is a count if it has a `key`.
     pub(crate) fn note_end(
         &mut self,
@@ -205,5 +226,26 @@ mod tests {
                 "SERVER_ERROR busy\r\n".repeat(refusals) + &"NOT_STORED\r\n".repeat(3 - refusals);
             assert_eq!(replies_on_a_new_connection(&shared, &adds).await, expected, "{counts}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_count_behind_a_refused_add_does_not_run_and_so_has_no_add_refused() {
+        let shared = Shared::new(Limits::default(), Stalling);
+        for (requests, replies) in [
+            ("incr k 3\r\n", "SERVER_ERROR timeout\r\n"),
+            ("add k 0 0 1\r\n0\r\nincr n 1\r\n", "SERVER_ERROR busy\r\nSERVER_ERROR busy\r\n"),
+            ("add n 0 0 1\r\n0\r\nincr n 1\r\n", "NOT_STORED\r\n1\r\n"),
+        ] {
+            assert_eq!(replies_on_a_new_connection(&shared, requests).await, replies);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[ignore = "known bug: spymemcached-counts-twice"]
+    async fn a_count_in_doubt_fails_its_add_at_another_gateway_too() {
+        let [first, second] = [(); 2].map(|()| Shared::new(Limits::default(), Stalling));
+        let reply = replies_on_a_new_connection(&first, "incr k 3\r\n").await;
+        let next = replies_on_a_new_connection(&second, "add k 0 0 1\r\n0\r\n").await;
+        assert!(!reply.starts_with("SERVER_ERROR") || next.starts_with("SERVER_ERROR"), "{next}");
     }
 }

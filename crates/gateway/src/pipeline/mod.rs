@@ -349,7 +349,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
 impl<Session> Drop for Pipeline<'_, Session> {
     fn drop(&mut self) {
-        self.queue.close(&self.shared.recounts);
+        self.queue.counts.close(&self.shared.recounts, clock::now());
     }
 }
 

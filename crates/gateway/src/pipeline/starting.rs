@@ -129,10 +129,8 @@ impl<Session: Store> Pipeline<'_, Session> {
     }
 
     /// Why it must not run, if its client could then [count twice](crate::recounts).
-    fn refusal_of(&self, request: &Request, now: Time) -> Option<Failure> {
-        let write = request.awaited_plain_write()?;
-        // In the binary protocol, that client goes on after the usual status for this.
-        self.shared.recounts.refuses(write, now).then(|| Failure::Error("busy".into()))
+    fn refusal_of(&mut self, request: &Request, now: Time) -> Option<Failure> {
+        self.queue.counts.refusal_of(request.awaited_plain_write()?, &self.shared.recounts, now)
     }
 
     fn counter_of(&self, request: &Request) -> Option<CounterKey> {

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use self::departed::Departed;
 use crate::memory::Charge;
 use crate::parser::{Frame, Operation, Rejection};
-use crate::recounts::{CounterKey, Counts, Recounts};
+use crate::recounts::{CounterKey, Counts};
 use crate::reply::{self, Form, binary};
 use crate::stats::{Counter, Stats};
 use crate::step::{Answer, Failure, Place};
@@ -40,7 +40,7 @@ pub(crate) struct Queue {
     failed_read: Option<Box<Slot>>,
     /// That of its last binary request.
     last_opaque: Option<u32>,
-    counts: Counts,
+    pub(crate) counts: Counts,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -309,11 +309,6 @@ impl Queue {
     /// Says which key the newest request counts, if any.
     pub(crate) fn set_counter_of_last(&mut self, key: Option<CounterKey>) {
         self.slots.back_mut().expect("it has just been pushed").counter = key;
-    }
-
-    /// Its connection has ended.
-    pub(crate) fn close(&self, recounts: &Recounts) {
-        self.counts.close(recounts, clock::now());
     }
 
     /// Whether the oldest request, a write that has not ended, is waited for no longer. A quiet one
