@@ -57,6 +57,7 @@ pub(crate) struct Pipeline<'a, Session> {
     /// A late `noreply` write has failed, and its client is yet to ask for a reply.
     owes_failure: bool,
     has_had_unheeded: bool,
+    has_quit: bool,
     /// The keys of the writes that were taken without room. One for every shard has no key.
     overdrafts: Vec<Option<Box<[u8]>>>,
     /// These come after all that are in the queue.
@@ -106,17 +107,17 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let (background, author) = (Share::new(&shared.background), Author::new(&shared.authors));
         let calls = Calls::new(session, account, &shared.stats, background, author);
         let account = Arc::clone(account);
-        let (order, queue, value_bytes_mean, requests_read, bytes_read, has_waited) =
-            Default::default();
+        let (order, value_bytes_mean, requests_read, bytes_read, has_waited) = Default::default();
         Self {
             shared,
             account,
             calls,
             order,
-            queue,
+            queue: Queue::new(clock::now()),
             has_dropped_write: false,
             owes_failure: false,
             has_had_unheeded: false,
+            has_quit: false,
             overdrafts: Vec::new(),
             waiting: Waiting::default(),
             pacer: Pacer::new(&shared.window),
@@ -349,7 +350,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
 impl<Session> Drop for Pipeline<'_, Session> {
     fn drop(&mut self) {
-        self.queue.counts.close(&self.shared.recounts, clock::now());
+        if !self.has_quit {
+            self.queue.counts.close(&self.shared.recounts, clock::now());
+        }
     }
 }
 

@@ -42,6 +42,7 @@ impl<Session: Store> Pipeline<'_, Session> {
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, request: Request, now: Time) {
         let timing = self.timing.take();
+        self.has_quit |= request.command == Command::Quit;
         // Its client will see it fail, and may send it again.
         if self.queue.is_cut() && !request.is_unheeded() {
             return;

@@ -89,6 +89,10 @@ struct Slot {
 }
 
 impl Queue {
+    pub(crate) fn new(opened_at: Time) -> Self {
+        Self { counts: Counts::new(opened_at), ..Self::default() }
+    }
+
     pub(crate) fn requests(&self) -> usize {
         self.slots.len()
     }
@@ -367,7 +371,7 @@ impl Queue {
             let (is_cut, slot) = (self.has_said_all(), &mut self.slots[0]);
             if !slot.is_in_background() {
                 let ending = (slot.counter.take(), slot.failure.as_ref());
-                self.counts.note_end(ending, &shared.recounts, || *now);
+                self.counts.note_end(ending, || *now);
             }
             let departs = slot.open_steps > 0;
             if departs {
