@@ -24,7 +24,7 @@ We first meant to trust a key again once it had been set after the loss. That is
 Even a delete may be a retry that a later leader logged again, and that did not run. So after a change of leader, a client's first request makes no key known.
 A late write is dropped if a later change has overtaken it, and that change may be lost. So even a late `set` is doubtful.
 
-Two cases are taken as they look. An entry that was never committed counts, at the end of a log or just before a loss, since the last saved writes look the same. So does a request that arrived after a later one of its client, if that one is lost. The client of either was told only that the write may have run.
+Two cases are taken as they look. An entry that was never committed counts, at the end of a log or just before a loss, since the last saved writes look the same. So does a request that arrived after a later one of its client, if that one is lost. The client of either was told only that the write may have run. The first [has since become doubtful](bugs/an-export-prints-unsaved-writes.md).
 
 In the released archives, each damaged log now prints four values that the earlier releases did not. They are what four keys held before a conditional refill made them stale.
 

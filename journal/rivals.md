@@ -72,7 +72,44 @@ That was before horizons. A later run, with the machine so crowded that a tenth 
 
 ## What the last mends cost
 
-A third model that wrote none of the code ran the cases of shut windows again, and no confirmed change was undone. It found two needless failures, which are open. Both fail the fence.
+A third model that wrote none of the code ran the cases of shut windows again, and no confirmed change was undone. It found two needless failures, which [are mended below](#one-end-for-every-stall). Both failed the fence.
 
 - **A stall that no silence ends.** After a cut of 2 s, a `set` or `delete` that came 8 or 30 s later failed if another connection had just set its key. At 188 s, writes to new keys failed too. Untried: to ask the kernel whether the client has been heard to know of the open window.
 - **A write that gives way from its stall's start, at format 13.** Its connection's earlier write in the same stall is dated from when it was read, and so seems the later one. After a pause of 1 s, 50 of 50 keys kept their first value, in three rounds of four. To date both from the stall's start would let a confirmed write overtake too little, which had lost values in a roll. Untried: to apply that date only behind a full backlog.
+
+## One end for every stall
+
+Two types tracked when input had come, each with its own count of bytes. A stall behind a full backlog had three rules of its own: it was always full, no silence ended it, and it moved dates. A pause had none of them, and so was open to the same losses. `Arrivals` now has all of it.
+
+| question | before | now |
+|---|---|---|
+| Was the window shut? | 16 KiB unread, or any full backlog | 16 KiB unread, or a quarter of the socket's memory in use before the read. The kernel shuts it only above a half. |
+| When has the client caught up? | After twice the stall in silence, or behind a backlog twice the stall after its next short input | Once it has been in reach for as long again as it had been silent, and 500 ms. |
+| What shows that it is in reach? | | A bare acknowledgement, for which the kernel sends keep-alive probes each second, or short input 500 ms after the socket was empty. |
+| Which date has a write at format 13? | It gave way from its stall's start, and overtook from its reading. | One date for both, which never goes back on a connection. It is the stall's start only for an unawaited write that had no room. |
+
+The last row is the one special case left. To date a paused gateway's writes so too would let a fenced one overtake too little, which 0.2.0 does not.
+
+Rejected on paper: the advertised window in `TCP_INFO` needs Linux 6.2, and does not say what the client has heard. Input that ends with a request does not show that a sender had no more. An acknowledgement that comes with data shows nothing, since a sender that hears nothing repeats its data.
+
+| on real processes | before | now |
+|---|---|---|
+| writes 8 s after a cut with a full backlog, formats 13 and 14 | failed if their keys had changed | none of 7 kinds failed |
+| a key set twice after a pause, format 13 | 50 of 50 kept the first value | 0 of 100 |
+| the gateway's packets lost for 2 s at format 13, or for 5 and 12 s at 14 | 0 undone | 0 of 447 |
+| a window shut at 9 to 76 KB, both formats | 0 undone | 0 of 450 |
+
+The cost is that a pause with a full socket now counts for about 2.5 s afterwards, if its client falls silent, where a short one counted for 500 ms. A second outage of the client's path within that time can still outlast the stall.
+
+## Digests
+
+After a pause of 0.5 s, eight connections failed half of 960,000 writes on servers of 128 MiB. They are each other's rivals, and pushed their bases out of a memory that could grow fourfold.
+
+| option | outcome |
+|---|---|
+| Forgotten writes of the same stall count as no rivals. | Not built. A write would run in doubt, and could undo a fenced one. |
+| The gateway remembers its own connections' keys. | Not built. It is a second memory, and one forgotten write of another gateway still fails the load. |
+| A value's version shows that nobody has stored it since. | Not built. Deletes, expiries and evictions leave no version, and a forgotten base has none. |
+| **What the memory grows by is kept as digests.** | Chosen. A change takes 9 bytes, and each author 40 in each block. |
+
+In the same room a shard now keeps about 12 times its limit of a load's changes, where it kept 4. That load failed none, in one run. On such servers the limit is now about 1.3 million changes, and it grows with the memory. A digest makes a change seem as late as its author's last in that block, which can only fail a write whose key it has. `late_loads_of_ten_times_the_memorys_limit_fail_only_for_a_rival` tests it.

@@ -24,3 +24,17 @@ A newcomer of one shard gets no wait at all. That is a choice: the wait would co
 **The newcomer of one shard, since 0.2.0.** It needs no command, so it [passed for a new service](../shard-count.md#what-is-left) even in the 3 s that sound hosts take to return. Now it lists itself only after 3.9 s on one lease, unless etcd has a shard count or another host of one shard. Waiting at the host protects callers of earlier releases too, and a caller cannot tell a key's age. A host that restarts finds its own key for 20 s, and does not wait.
 
 `a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_back` was marked, and expected `find` itself to wait. It now checks that the newcomer gets no caller for 3 s, even after another has come and gone. The first host of each such service is listed 4 to 6 s later than before. Hosts that all stay cut off for longer are the case that no rule can tell from a new service.
+
+## What no rule can mend
+
+`a_newcomer_of_one_shard_gets_no_caller_however_long_sound_hosts_are_away` is expected to fail. A host announces one shard at an etcd that has no key at all, and a caller starts.
+
+1. The etcd is new, and so is the service. The caller must be served, with no command and within a bounded time.
+2. The etcd has lost its keys, and all the hosts of a sharded service of that name are cut off from it for longer than that time. The caller must not be served.
+
+Both processes are new, and etcd is empty, so nothing that they can read differs. A longer wait only moves the bound. These would narrow it, and were not built:
+
+| option | why not |
+|---|---|
+| Running callers write the count back, as hosts do. | It does nothing if they are cut off too. An operator who retires a sharded service deletes its key, and one forgotten caller would bring that back, and stop the service that takes its name. |
+| Each etcd is marked once by an operator, and an unmarked one lists no newcomer. | It gives up the first history. Every deployment would need the command, and after a loss no service of one shard could start until somebody ran it again. |

@@ -44,7 +44,22 @@ The first test ran its callers one after the other, 30 uploads at a time. Run ag
 
 The last row is the reason. A host cannot tell grpcio from Go's or tonic's servers, so every server would get each message only when the next one came. That hangs a sound program, and holds a slow feed's last message for ever. It would also do nothing for a two-way stream, a killed host or the server's own deadline.
 
-Two variants were not built. A hold that ends after a time covers only the cancellations within that time. A message that the host makes up at the cancellation needs no hold, but a handler could save it as its client's.
+A hold that ends after a time was not built, since it covers only the cancellations within that time.
+
+**A message that no protobuf parser takes was tried, and not kept.** It needs no hold. A bare client ended 30 uploads in each way, at grpcio 1.51.1. Each cell counts those that were saved as whole, and then those whose handler was given the made-up message.
+
+| the end | threads | threads, raw bytes | `grpc.aio` | `grpc.aio`, raw bytes |
+|---|---|---|---|---|
+| a reset | 0, 0 | 0, 0 | 30, 0 | 28, 0 |
+| the byte `ff` as a message, and the reset, in one write | 0, 0 | 0, 0 | 0, 0 | **0, 22** |
+| the same, 10 ms apart | **30**, 0 | 1, 30 | 0, 0 | 28, 30 |
+| the first of those, flagged as compressed | 0, 0 | 0, 0 | 0, 0 | **0, 28** |
+| trailers from the client | 30, 0 | 30, 0 | 30, 0 | 30, 0 |
+| half a message, and the end | 30, 0 | 30, 0 | 30, 0 | 30, 0 |
+
+So it works only because the handler is really given the message. One that has no parser, as in a proxy or a store of blobs, would get data that no client sent, which no other path to it ever gives. And if the two frames were read apart, a threaded server would save every upload.
+
+**No host can mend all of it.** Let a host be killed while the handler waits. It sends nothing, its kernel ends the connection, and the handler sees what it sees when a direct client is killed. Only a message that was held back in that kernel could differ, and the kernel drops that.
 
 **What a handler can do.** A second read after the loop raised `RpcError` for every one of the 4,627 uploads of these runs that had looked whole, and for none of 900 that were whole. By then the polling thread has taken the call's end. grpcio does not promise that order.
 

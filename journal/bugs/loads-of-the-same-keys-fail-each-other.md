@@ -10,8 +10,8 @@ This is open. It came with [the rule for late writes](../rivals.md), and 0.2.0 s
 
 **The fix that failed.** A margin of 200 ms between loads [undid fenced writes](../rivals.md#wrong-guesses).
 
-**A fix to try.** Read a load so slowly that no write queues for 40 ms.
+**Fixes to try.** A write waits for its shard's request in flight, and one request in eight waits a further round trip for a stamp. A stamp in every answer would end the second wait, which should be enough below about 35 ms. Beyond that, a load would have to be read only while its shards' writers are idle. Neither has been built.
 
-**A load with no rival.** After a pause of 0.5 s of their gateway, eight connections failed 497,566 and 520,069 of 960,000 writes in two runs, on servers limited to 128 MiB. 0.2.0 failed none. What a connection's kernel may have held counts from the pause, and the load itself most likely pushes that base out of the shards' memory. No test shows this part.
+**A load with no rival** failed too after a pause, which has [a page of its own](a-late-load-outgrows-the-memory.md).
 
 **Test.** `two_loads_of_the_same_keys_fail_nothing_though_only_one_of_them_queues` is expected to fail.

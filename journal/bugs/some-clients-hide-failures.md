@@ -46,7 +46,9 @@ The gateway sent no miss: in a rerun under `strace`, each of 12 `None`s followed
 In an outage, pylibmc's `get` and `gets` then raised, and PHP's `get` and `getMulti` reported a connection failure.
 
 A count that has wrapped to 0 passes for python-binary-memcached's, so one binary read in 65,536 still had its error. The gateway now remembers a connection's last opaque, and `a_failed_binary_read_of_libmemcached_is_no_miss_when_its_count_wraps` passes.
-That leaves a connection's first request. A lone `getk` with an opaque of 0 is the same bytes from either client, and one notices only a close, which the other hides.
+That left a connection's first request. A lone `getk` with an opaque of 0 is the same bytes from either client, and one notices only a close, which the other hides.
+
+But libmemcached passes over any error that bears the opcode of a quiet `set`, and reads on, while python-binary-memcached goes by the status alone. So that one error now bears that opcode. Against a scripted server, pylibmc's `get` and `gets` and PHP's `get` then failed at their own timeout of 5 s, and the other client raised at once and went on. After a `getkq` the connection's end follows, so nobody waits. `a_first_read_with_an_opaque_of_0_has_an_error_that_libmemcached_passes_over` tests it. A client that checks opcodes sees a broken reply in place of the error.
 
 **Fix, for text.** libmemcached sends `get k` or `gets k` as any client does, but nothing behind it. So in a durable cache [such a read gets the end too](../failed-reads.md), whoever sent it.
 

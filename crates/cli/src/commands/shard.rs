@@ -49,7 +49,8 @@ pub(crate) enum Command {
     },
     /// Prints the keys in any copy that a server keeps, as memcached commands. Sent to a
     /// gateway, they overwrite whatever those keys hold now, so pick the ones that you want. If the
-    /// copy is damaged, it prints the values that the cache surely held, and fails.
+    /// copy is damaged, or ends with writes that may not have been saved, it prints the values that
+    /// the cache surely held, and fails.
     Export {
         /// A stopped server's data folder, or something inside its set-aside/ or damaged/.
         path: PathBuf,

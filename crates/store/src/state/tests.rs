@@ -432,6 +432,17 @@ fn a_short_version_names_only_the_value_that_it_was_taken_from() {
 
 #[test]
 fn late_loads_of_ten_times_the_memorys_limit_fail_only_for_a_rival() {
+    check_late_loads(10);
+}
+
+#[test]
+#[ignore = "known bug: a-late-load-outgrows-the-memory"]
+fn late_loads_of_twenty_times_the_memorys_limit_fail_only_for_a_rival() {
+    check_late_loads(20);
+}
+
+fn check_late_loads(times_the_limit: u64) {
+    let requests = times_the_limit * 2_048 / 32;
     let mut state = State::new(Table::new(1));
     apply(&mut state, 0, Action::Remember { changes_max: 2_048, was_empty: true });
     run(&mut state, "k", Change::Set(value("rival", None)));
@@ -443,13 +454,13 @@ fn late_loads_of_ten_times_the_memorys_limit_fail_only_for_a_rival() {
         let replies = apply(state, 0, Action::Proxied { request, origins, is_volatile: false });
         Vec::from_iter(replies.unwrap().unwrap().iter().map(|it| *it != OVERTAKEN_REPLY))
     };
-    for sequence in 1..=640 {
+    for sequence in 1..=requests {
         let keys = (0..32).map(|key| format!("{sequence}.{key}")).collect();
         assert_eq!(load(&mut state, sequence, keys), [true; 32], "{sequence}");
     }
     assert!(state.rivals.memory_bytes() <= 4 * 2_048 * CHANGE_BYTES);
     let keys = ["k", "1.0", "2.0", "new"].map(String::from).into();
-    assert_eq!(load(&mut through_snapshot(&state), 641, keys), [false, true, false, true]);
+    assert_eq!(load(&mut through_snapshot(&state), requests + 1, keys), [false, true, false, true]);
 }
 
 #[test]
