@@ -213,7 +213,7 @@ pub(crate) fn may_have_shut_window(stream: &TcpStream, bytes: usize) -> bool {
     bytes >= WINDOW_BYTES_MIN || !getsockopt(stream, InputMemory).is_ok_and(has_room)
 }
 
-/// Copies the start of what is unread. With nothing there, it would use up the one report of a reset.
+/// Copies the start of the input. With nothing there, it would use up the one report of a reset.
 pub(crate) fn peek(stream: &TcpStream, buffer: &mut [u8]) -> usize {
     match unread_bytes(stream) {
         0 => 0,

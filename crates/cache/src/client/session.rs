@@ -192,7 +192,7 @@ impl Session {
         self.routes.cache.class
     }
 
-    /// Whether its shards take [short versions](crate::Change::short_version), which needs format 14.
+    /// Whether its shards take [short versions](crate::Change::short_version), as in format 14.
     #[doc(hidden)]
     pub fn has_short_versions(&self) -> bool {
         self.routes.cache.format() >= 14

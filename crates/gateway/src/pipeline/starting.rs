@@ -166,13 +166,7 @@ impl<Session: Store> Pipeline<'_, Session> {
         }
         let counter = self.counter_of(&request);
         let Request { mut command, noreply, frame } = request;
-        if self.calls.session.has_short_versions() {
-            command.shorten_versions();
-        }
-        let chosen = if let Command::MetaWrite { echo, .. } = &command { echo.shard } else { None };
-        if chosen.is_some_and(|(_, count)| count as usize != self.calls.session.shards()) {
-            command = Command::Rejected(Rejection::OtherShardCount);
-        }
+        let chosen = self.fit_to_cache(&mut command);
         let (command, mut charge) = self.pay_for(command, is_unheeded, STEP_COST_BYTES);
         self.count(&command);
         let dropped_for = match command {
@@ -210,8 +204,8 @@ impl<Session: Store> Pipeline<'_, Session> {
         let keys = keys.chain(std::iter::repeat(Bytes::from_static(b"*")));
         let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
-            let own = || if is_flush { index } else { shard_of(&key, shards) };
-            let shard = chosen.map_or_else(own, |(shard, _)| shard as usize);
+            let shard = chosen.or(is_flush.then_some(index));
+            let shard = shard.unwrap_or_else(|| shard_of(&key, shards));
             let permit = is_unheeded.then(|| {
                 is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
                 Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
@@ -231,13 +225,30 @@ impl<Session: Store> Pipeline<'_, Session> {
             }
         }
         if is_unheeded {
-            // One with no reply has left by the time that it would stop the reading.
-            let timeout = self.shared.timeout;
-            let wait = if noreply { timeout / 2 } else { timeout } - timeout / REVIEWS_PER_TIMEOUT;
-            is_worth_waiting &= !(noreply && self.shared.is_stopping());
-            let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
-            self.queue.await_last_until(until);
+            self.await_unheeded(noreply, is_worth_waiting, deadline, now);
         }
+    }
+
+    /// Says for how long the newest request, which nobody awaits, holds up later replies.
+    fn await_unheeded(&mut self, noreply: bool, is_worth_waiting: bool, deadline: Time, now: Time) {
+        // One with no reply has left by the time that it would stop the reading.
+        let timeout = self.shared.timeout;
+        let wait = if noreply { timeout / 2 } else { timeout } - timeout / REVIEWS_PER_TIMEOUT;
+        let waits = is_worth_waiting && !(noreply && self.shared.is_stopping());
+        self.queue.await_last_until(if waits { deadline.min(now + wait) } else { now });
+    }
+
+    /// Adapts a meta command to the cache's format and shards. Returns the shard that it chooses.
+    fn fit_to_cache(&self, command: &mut Command) -> Option<usize> {
+        if self.calls.session.has_short_versions() {
+            command.shorten_versions();
+        }
+        let Command::MetaWrite { echo, .. } = command else { return None };
+        let (shard, count) = echo.shard?;
+        if count as usize != self.calls.session.shards() {
+            *command = Command::Rejected(Rejection::OtherShardCount);
+        }
+        Some(shard as usize)
     }
 
     /// Writes to a shard that is away take no room, or they would hold up those to the others.

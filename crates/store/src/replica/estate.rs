@@ -9,7 +9,8 @@ use raft::eraftpb::Entry;
 use super::Replica;
 use crate::Snapshot;
 
-/// A replica's state, and the committed entries that it had yet to apply. Taking one copies no keys.
+/// A replica's state, and the committed entries that are yet to be applied. Taking one copies no
+/// keys.
 #[derive(Clone)]
 pub struct Estate {
     applied: Snapshot,
