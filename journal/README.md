@@ -34,6 +34,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [crowded-pages](crowded-pages.md): a trace of the late calls, the builder's profile, and fewer sends when pages coincide.
 - [cells](cells.md): which copy a caller reads, and why a wider ring lost.
 - [slow-servers](slow-servers.md): steering round a server that is slow and reports no load, copies that were shunned, and one copy of a shard among small cells.
+- [a-page-in-parts](a-page-in-parts.md): the stages of the simulated 1,000, writes that leave before their page's reads, and pacing further ahead of the port.
 - [simulated-writes](simulated-writes.md): a simulated write's stages, and the roofline of a builder with three copies.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 
@@ -146,6 +147,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [repeatable-gate](repeatable-gate.md): fixed seeds, steps side by side, and an upgrade from the real last release.
 - [played-servers](played-servers.md): 1,000 servers for one real builder to call.
 - [where-calls-miss](where-calls-miss.md): which calls are late on each rig, and what each redesign gained.
+- [where-the-time-goes](where-the-time-goes.md): a page, a read and a write in stages, each beside its floor, and why the last are last.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
 - [final-figures](final-figures.md): every run behind the published figures of 0.2.0.
 - [older-results](older-results.md): the figures of earlier commits.

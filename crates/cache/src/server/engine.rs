@@ -34,8 +34,12 @@ use super::workers::Retired;
 /// A fuller inbox is left to the engine's own thread.
 const VISITED_BYTES_MAX: usize = 32 << 10;
 const STAGED_MAX: usize = 256;
-/// How long the engine goes on with its replicas while an input waits.
-const LOOK_INTERVAL: Duration = Duration::from_micros(100);
+/// How long the engine goes on with its replicas while news waits.
+const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+/// With so few replicas in line it then ends its turn, since other servers and the disk wait for
+/// what the news brings. More show that it is short of CPU, so it only takes the news in: each turn
+/// costs messages and a flush. See journal/many-writes.md.
+const SHORT_LINE_MAX: usize = 4;
 
 /// How often replicas [save their commits](Replica::save_commit), all in one flush. The second is
 /// for a server that is about to stop.
@@ -47,6 +51,8 @@ pub(super) struct Engine {
     number: usize,
     /// Its last turn ended before the applying, so that the links could send meanwhile.
     has_yielded: bool,
+    /// How many replicas its last turn has left to advance. They go before any that have done so.
+    lined_up: usize,
     shared: Arc<Shared>,
     replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
@@ -71,10 +77,11 @@ impl Driven for Engine {
         let is_awaited = self.replicas.outgoing().is_pressing();
         self.outlets.send_saves();
         self.has_yielded = is_awaited && !self.has_yielded;
-        if self.has_yielded {
-            self.shared.driver.notify(self.number);
-        } else {
+        if !self.has_yielded {
             self.advance(crate::now());
+        }
+        if self.has_yielded || self.replicas.is_stirred() {
+            self.shared.driver.notify(self.number);
         }
         self.outlets.send(std::mem::take(self.replicas.outgoing()));
         if !self.replicas.rebuffs().is_empty()
@@ -125,6 +132,7 @@ impl Engine {
         let mut engine = Self {
             number,
             has_yielded: false,
+            lined_up: 0,
             outlets: Outlets::new(Arc::clone(&shared), queues),
             shared,
             replicas,
@@ -342,12 +350,21 @@ impl Engine {
         }
     }
 
+    /// Lets the replicas act one by one, and sees to the news that comes meanwhile.
     fn advance(&mut self, mut now: Time) {
         let conditions = self.conditions();
-        for _ in 0..self.replicas.line_up(now) {
+        let count = match std::mem::take(&mut self.lined_up) {
+            0 => self.replicas.line_up(now),
+            left => left,
+        };
+        for left in (0..count).rev() {
             self.replicas.advance_next(&conditions, &mut self.outlets, now);
-            // A turn of many replicas is long, so the writes that come meanwhile are taken in.
-            if self.inbox().inputs.len() > 0 && crate::now() > now + LOOK_INTERVAL {
+            let Inbox { inputs, orders, .. } = self.inbox();
+            if (inputs.len() > 0 || !orders.is_empty()) && crate::now() > now + LOOK_INTERVAL {
+                if count <= SHORT_LINE_MAX {
+                    self.lined_up = left;
+                    break;
+                }
                 self.take_news();
                 now = crate::now();
             }

@@ -71,6 +71,7 @@ mod links;
 mod lookout;
 mod map_saver;
 mod outlets;
+pub(crate) mod panels;
 mod prefetch;
 mod pruner;
 mod pulses;
@@ -87,7 +88,6 @@ mod services;
 mod shared;
 mod slot;
 mod slots;
-mod spinner;
 mod status;
 pub(crate) mod tenure;
 mod turned_away;
@@ -238,7 +238,10 @@ impl Server {
         let host = links::messenger_of(&self.client)?;
         let worker = Worker { shared: Arc::clone(&shared), disk };
         let [flusher, snapshotter, tidier] = [(); 3].map(|()| worker.clone());
-        self.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
+        self.spawn("store-timers", move || {
+            workers::go_first();
+            shared.driver.keep_time(|| shared.is_stopping());
+        })?;
         self.spawn("store-log", move || flusher.flush_log(&save_queue, &snapshots, &host))?;
         self.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         self.spawn("store-tidy", move || tidier.tidy(&retired_queue))
@@ -484,6 +487,11 @@ impl Server {
     /// which is silent or does not save. It blocks for 200 ms to see that.
     pub fn unwitnessed_entries(&self) -> Vec<(u64, Checkpoint)> {
         unwitnessed::entries(&self.shared)
+    }
+
+    /// By shard id, the highest version that each of its durable replicas has given a value.
+    pub fn last_versions(&self) -> Vec<(u64, u64)> {
+        self.shared.held_slots().filter_map(|slot| Some((slot.id, slot.last_version()?))).collect()
     }
 
     /// Whether it has replicas, and each answers reads. Otherwise it may lack

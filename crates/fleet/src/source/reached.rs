@@ -117,7 +117,7 @@ impl MapSource {
         // First, since a seal is mended only after the entries are stored.
         match self.describe_gap(&etcd)? {
             Some(advice) => Err(invalid(advice)),
-            None => etcd.all_reached(),
+            None => self.entries_of_all_homes(&etcd),
         }
     }
 
@@ -130,7 +130,7 @@ impl MapSource {
         etcd.is_full().then(|| advice.into()).into_iter().chain(gap).collect()
     }
 
-    fn recording_etcd(&self) -> Option<Arc<Etcd>> {
+    pub(super) fn recording_etcd(&self) -> Option<Arc<Etcd>> {
         self.etcd().filter(|_| self.latest().is_short_of_recorders())
     }
 }
