@@ -22,13 +22,13 @@ mod parting;
 mod pipeline;
 mod queue;
 mod readiness;
+mod recounts;
 mod refresh;
 mod reply;
 mod seats;
 mod shortcut;
 mod silence;
 mod socket;
-mod stalls;
 mod stats;
 mod step;
 mod store;
@@ -61,6 +61,7 @@ use door::Door;
 use memory::Pool;
 pub use monitor::Monitor;
 pub use readiness::Readiness;
+use recounts::Recounts;
 use seats::{Progress, Seats};
 use silence::Silence;
 use stats::{Counter, Stats};
@@ -138,6 +139,7 @@ struct Shared {
     silence: Arc<Silence>,
     pulse: Arc<Pulse>,
     authors: Arc<Authors>,
+    recounts: Recounts,
     turns: Turns,
     window: Arc<Window>,
     timeout: Duration,
@@ -161,6 +163,7 @@ impl Shared {
             stats,
             pool,
             authors: Authors::new(own_session.shards()),
+            recounts: Recounts::default(),
             is_volatile: own_session.is_volatile(),
             silence: Silence::new(own_session, limits.timeout),
             pulse: Pulse::new(),

@@ -12,6 +12,7 @@ use crate::clock;
 use crate::memory::Charge;
 use crate::parser::{Command, Rejection, Request};
 use crate::queue::Load;
+use crate::recounts::CounterKey;
 use crate::reply::{self, Form, Work};
 use crate::stats::{Counter, Kind};
 use crate::step::{Action, Failure, Place, Step};
@@ -41,6 +42,7 @@ impl<Session: Store> Pipeline<'_, Session> {
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, request: Request, now: Time) {
         let timing = self.timing.take();
+        self.has_quit |= request.command == Command::Quit;
         // Its client will see it fail, and may send it again.
         if self.queue.is_cut() && !request.is_unheeded() {
             return;
@@ -123,12 +125,28 @@ impl<Session: Store> Pipeline<'_, Session> {
         if request.is_unheeded() || self.steps_in(&request.command) == 0 {
             return self.start(request, (deadline, timing), now);
         }
+        let failure = self.refusal_of(&request, now).unwrap_or(Failure::Busy);
+        self.fail(request, failure, deadline, now);
+    }
+
+    /// Why it must not run, if its client could then [count twice](crate::recounts).
+    fn refusal_of(&mut self, request: &Request, now: Time) -> Option<Failure> {
+        self.queue.counts.refusal_of(request.awaited_plain_write()?, &self.shared.recounts, now)
+    }
+
+    fn counter_of(&self, request: &Request) -> Option<CounterKey> {
+        self.shared.recounts.counter_of(request.awaited_plain_write()?)
+    }
+
+    fn fail(&mut self, request: Request, failure: Failure, deadline: Time, now: Time) {
         self.count(&request.command);
+        let counter = self.counter_of(&request);
         let mut charge = Charge::new(&self.account);
         charge.set(STEP_COST_BYTES);
         let form = (Form::Nothing, request.frame);
         self.queue.push(form, request.noreply, Load::default(), (now, deadline), charge);
-        self.queue.refuse_last();
+        self.queue.set_counter_of_last(counter);
+        self.queue.refuse_last(failure);
     }
 
     /// Starts as much of a request as may start.
@@ -143,11 +161,12 @@ impl<Session: Store> Pipeline<'_, Session> {
         if !is_unheeded && self.queue.is_cut_before_next() {
             return;
         }
-        let Request { mut command, noreply, frame } = request;
-        let chosen = if let Command::MetaWrite { echo, .. } = &command { echo.shard } else { None };
-        if chosen.is_some_and(|(_, count)| count as usize != self.calls.session.shards()) {
-            command = Command::Rejected(Rejection::OtherShardCount);
+        if let Some(failure) = self.refusal_of(&request, now) {
+            return self.fail(request, failure, deadline, now);
         }
+        let counter = self.counter_of(&request);
+        let Request { mut command, noreply, frame } = request;
+        let chosen = self.fit_to_cache(&mut command);
         let (command, mut charge) = self.pay_for(command, is_unheeded, STEP_COST_BYTES);
         self.count(&command);
         let dropped_for = match command {
@@ -173,6 +192,7 @@ impl<Session: Store> Pipeline<'_, Session> {
             charge.set(STEP_COST_BYTES);
         }
         let request = self.queue.push((form, frame), noreply, load, (now, deadline), charge);
+        self.queue.set_counter_of_last(counter);
         if let Some(why) = dropped_for {
             self.drop_write(request, &reply::rejection(why));
         }
@@ -184,8 +204,8 @@ impl<Session: Store> Pipeline<'_, Session> {
         let keys = keys.chain(std::iter::repeat(Bytes::from_static(b"*")));
         let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
-            let own = || if is_flush { index } else { shard_of(&key, shards) };
-            let shard = chosen.map_or_else(own, |(shard, _)| shard as usize);
+            let shard = chosen.or(is_flush.then_some(index));
+            let shard = shard.unwrap_or_else(|| shard_of(&key, shards));
             let permit = is_unheeded.then(|| {
                 is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
                 Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
@@ -205,13 +225,30 @@ impl<Session: Store> Pipeline<'_, Session> {
             }
         }
         if is_unheeded {
-            // One with no reply has left by the time that it would stop the reading.
-            let timeout = self.shared.timeout;
-            let wait = if noreply { timeout / 2 } else { timeout } - timeout / REVIEWS_PER_TIMEOUT;
-            is_worth_waiting &= !(noreply && self.shared.is_stopping());
-            let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
-            self.queue.await_last_until(until);
+            self.await_unheeded(noreply, is_worth_waiting, deadline, now);
         }
+    }
+
+    /// Says for how long the newest request, which nobody awaits, holds up later replies.
+    fn await_unheeded(&mut self, noreply: bool, is_worth_waiting: bool, deadline: Time, now: Time) {
+        // One with no reply has left by the time that it would stop the reading.
+        let timeout = self.shared.timeout;
+        let wait = if noreply { timeout / 2 } else { timeout } - timeout / REVIEWS_PER_TIMEOUT;
+        let waits = is_worth_waiting && !(noreply && self.shared.is_stopping());
+        self.queue.await_last_until(if waits { deadline.min(now + wait) } else { now });
+    }
+
+    /// Adapts a meta command to the cache's format and shards. Returns the shard that it chooses.
+    fn fit_to_cache(&self, command: &mut Command) -> Option<usize> {
+        if self.calls.session.has_short_versions() {
+            command.shorten_versions();
+        }
+        let Command::MetaWrite { echo, .. } = command else { return None };
+        let (shard, count) = echo.shard?;
+        if count as usize != self.calls.session.shards() {
+            *command = Command::Rejected(Rejection::OtherShardCount);
+        }
+        Some(shard as usize)
     }
 
     /// Writes to a shard that is away take no room, or they would hold up those to the others.

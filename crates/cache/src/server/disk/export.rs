@@ -19,12 +19,9 @@ use crate::{Error, ShardMap};
 /// The keys in a stopped server's data folder, or in one of the things inside its `set-aside/` or
 /// `damaged/`.
 ///
-/// The whole log is applied, since a replica learns only later that an entry was saved. So the last
-/// few writes may be ones that no client saw acknowledged. Each value has the time to live that it
-/// had left then.
-///
-/// Some values of a damaged copy may be ones that the cache never held. They are given apart, as
-/// [`Export::doubtful_values`].
+/// Each value has the time to live that it has left. Some values of a damaged copy may be ones that
+/// the cache never held, and so may those of a log's last writes, since a replica learns only later
+/// that one was saved. They are given apart, as [`Export::doubtful_values`].
 #[derive(Default)]
 pub struct Export {
     /// What could not be read, in an operator's words. Unless this is empty, keys may be missing,
@@ -41,6 +38,9 @@ pub struct Export {
     /// How many of the replicas knew that they lacked writes.
     lost: usize,
 }
+
+/// How the name of an empty file in a copy begins. A term and an index follow.
+const COMMITTED: &str = "committed-";
 
 /// A shard's number, and how many shards its cache has.
 type Place = (usize, usize);
@@ -106,6 +106,11 @@ impl Export {
                  cache always looks so, since it keeps no keys on disk"
             ));
         }
+        if let count @ 1.. = export.shards.iter().filter(|it| it.1.has_unconfirmed()).count() {
+            export.gaps.push(format!(
+                "{count} of its replicas had not learnt whether their last writes were saved"
+            ));
+        }
         if let count @ 1.. = export.doubtful_values().count() {
             export.gaps.push(format!("{count} values are doubtful"));
         }
@@ -135,9 +140,10 @@ impl Export {
         })
     }
 
-    /// The values that the cache may have held, or may never have: those of writes whose outcome
-    /// depends on what is lost, of records that a client's value could have passed for, and those
-    /// that a flush has left in doubt. If a key comes twice, the later value is the likelier.
+    /// The values that the cache may have held, or may never have: those of writes that may not
+    /// have been saved, or whose outcome depends on what is lost, of records that a client's value
+    /// could have passed for, and those that a flush has left in doubt. If a key comes twice, the
+    /// later value is the likelier.
     pub fn doubtful_values(&self) -> impl Iterator<Item = (Vec<u8>, Value)> {
         self.placed_doubtful_values().map(|(_, key, value)| (key, value))
     }
@@ -180,6 +186,8 @@ impl Export {
         let snapshots = folder.join("snapshots").read_dir().into_iter().flatten().flatten();
         let paths = snapshots.map(|entry| entry.path()).filter(|path| path.extension().is_none());
         paths.filter_map(|path| shard_of(&path)).for_each(|id| _ = logs.entry(id).or_default());
+        let commit = noted_commit(folder).filter(|_| is_set_aside);
+        logs.values_mut().for_each(|log| log.noted_commit = commit);
         let with_snapshot = |(id, log)| {
             let path = snapshot_path(folder, id);
             Ok((id, self.read_snapshot(&path, id).map_err(Error::at(&path))?, log))
@@ -272,6 +280,20 @@ impl Export {
 }
 
 type Shard = (u64, Remains, ShardLog);
+
+/// Says in a `copy` which entry its replica knew to be committed, which its log may not show.
+pub(super) fn note_commit(copy: &Path, (term, index): (u64, u64)) -> io::Result<()> {
+    File::create(copy.join(format!("{COMMITTED}{term}-{index}")))?;
+    super::folder::flush(copy)
+}
+
+fn noted_commit(copy: &Path) -> Option<(u64, u64)> {
+    copy.read_dir().ok()?.flatten().find_map(|entry| {
+        let name = entry.file_name();
+        let (term, index) = name.to_str()?.strip_prefix(COMMITTED)?.split_once('-')?;
+        term.parse().ok().zip(index.parse().ok())
+    })
+}
 
 /// The cache and the place of each shard, by the map in a folder around `path`. A shard's id is a
 /// hash of its cluster and cache, so a wrong map only names none.
