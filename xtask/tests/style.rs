@@ -37,6 +37,8 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/host/src/os/ring.rs",
     // The processor's random numbers.
     "crates/host/src/os/salt.rs",
+    // No library in use wraps `sched_setattr`.
+    "crates/host/src/os/time_slice.rs",
     // The hypervisor's page, which counts restores.
     "crates/host/src/os/vmclock.rs",
     // Child processes and TUN devices, for tests and benchmarks.
