@@ -75,7 +75,7 @@ The right gap spares a lone page 70 µs, but gains nothing in the tail, and woul
 
 | also tried | result |
 |---|---|
-| Idle cores make no sends for other lanes | 4.6% less CPU in two runs. The p90 was 27 µs better in one and 30 worse in the other. It [gained on a slower guest](where-calls-miss.md#after-f7a83ed5), so it stays. |
+| Idle cores make no sends for other lanes | 4.6% less CPU in two runs. The p90 was 27 µs better in one and 30 worse in the other. On an older guest with 1.2% of steal it saved 4% too, and 64 µs of the p90. It [once gained](where-calls-miss.md#after-f7a83ed5), and hosts without one shaper were not tried, so it stays. **It is the first thing to try again.** |
 | 24 sends in a visit, and not 8 | 4% less CPU, and the same quantiles. Not kept: the simulator shares that rule, and was not run with it. |
 | Large requests join half as long a queue for the link | The p90 was 37 µs better in one run and 15 worse in the other. |
 | Pages' tasks prefer three cores | 7 µs of the median, which is within the noise |
