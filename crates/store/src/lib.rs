@@ -85,3 +85,6 @@ pub type Time = std::time::Duration;
 pub fn shard_of(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(xxhash_rust::xxh3::xxh3_64(key)) * shard_count as u128) >> 64) as usize
 }
+/// Trial.
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *K }}; }

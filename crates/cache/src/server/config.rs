@@ -98,7 +98,7 @@ impl ServerConfig {
     }
 
     pub(super) fn engines_for(&self, cores: usize) -> Result<usize, Error> {
-        match self.engines.unwrap_or(cores.div_ceil(CORES_AN_ENGINE).min(ENGINES_MAX)) {
+        match self.engines.unwrap_or(cores.div_ceil(CORES_AN_ENGINE).min(ENGINES_MAX).max(oncue_store::knob!("ENG", 1) as usize)) {
             count @ 1..=ENGINES_MAX => Ok(count),
             count => Err(Error::Invalid(format!("engines is {count}; use 1 to {ENGINES_MAX}"))),
         }

@@ -150,7 +150,7 @@ impl<Waiter> Gate<Waiter> {
         // attempt for the first write. Where that is long, a moment in line lets them go together.
         self.is_busy = self.pace.is_busy(want.timeout);
         let gathers =
-            (self.is_busy || self.pace.is_slow(want.timeout)) && now + 2 * PAUSE < send_by;
+            crate::knob!("GATHER", 1) > 0 && (self.is_busy || self.pace.is_slow(want.timeout)) && now + 2 * PAUSE < send_by;
         if (may_go && !gathers || is_exempt) && now < send_by {
             return Some(self.admit(kind, (want.deadline, needed), now));
         }

@@ -110,11 +110,12 @@ impl Rounds {
     }
 
     /// Whether it has so few writes, in line and under way, that gathering them would save little.
-    fn is_light(&self) -> bool {
+    fn is_light(&self, now: Time) -> bool {
         let waiting = self.line.iter().map(|(_, request)| request.weight_bytes);
         self.backlog.is_none()
-            && self.under_way.len() + self.line.len() <= LIGHT_WRITES_MAX
+            && (self.under_way.len() + self.line.len() <= LIGHT_WRITES_MAX
             && self.bytes_under_way() + waiting.sum::<usize>() < BYTES_MIN
+            || self.under_way.len() < crate::knob!("N", 0) as usize && self.under_way.back().is_none_or(|it| it.started_at + Duration::from_micros(crate::knob!("GAP", 200)) <= now))
     }
 
     fn is_overloaded(&self, now: Time) -> bool {
@@ -221,7 +222,7 @@ impl Replica {
             || under_way.len() < ROUNDS_UNDER_WAY_MAX || self.rounds.bytes_under_way() < BYTES_MIN;
         // A slow leader judges the other disks by how they keep up with its own flushes.
         let is_light =
-            || self.rounds.is_light() && !self.is_disk_stalled() && !self.was_disk_slow();
+            || self.rounds.is_light(self.now) && !self.is_disk_stalled() && !self.was_disk_slow();
         !self.rounds.line.is_empty()
             && self.leads()
             && self.node.raft.lead_transferee.is_none()
