@@ -4,6 +4,7 @@ import bisect, collections as C, glob, json, os, pickle, re, shutil, struct, sub
 d, E = sys.argv[2], os.environ
 if sys.argv[1] == "run":
     shutil.rmtree(d, ignore_errors=True); os.makedirs(d + "/t"); E["ONCUE_TR"] = d + "/t"; E.update(a.split("=", 1) for a in sys.argv[3:]); S = float(E.get("S", 3))
+    open(d + "/nv", "w").write(str(max([1] + [a.count(",") + 1 for a in sys.argv[3:]])))
     text = open(f"workloads/{E.get('W', 'writes')}.toml").read()
     open(d + "/w.toml", "w").write(text if "FULL" in E else text.replace("keys_per_server = 250000", "keys_per_server = 25000"))
     p = sp.Popen(f"{E.get('ONCUE', 'target/release/oncue')} bench {d}/w.toml --on slice {E.get('FLAGS', '')} --seconds {S} --json {d}/r.json".split(), stdout=open(d + "/out", "w"), stderr=sp.STDOUT)
@@ -26,7 +27,7 @@ if sys.argv[1] == "run":
 A, B = pickle.load(open(d + "/snap", "rb")); r = json.load(open(d + "/r.json")); D = B[0] - A[0]
 q = lambda v, k=1000: f"{sorted(v)[len(v)//2]//k}/{sorted(v)[len(v)*9//10]//k}" if v else "-"
 w = r["write_latency_us"]
-print(f"W{w['p50']}/{w['p99']}/{w['p999']} 10ms{100*r['writes_within_10ms']:.2f} reads", *(f"{100*s['within_slo']:.2f}" for s in r["services"].values()), f"cpu{100*r['cpu']['handlers']:.0f}+{100*r['cpu']['transport']:.0f} steal{100*(r.get('steal_share') or 0):.1f} stall{100*r['stall_share']:.1f}")
+print(f"W{w['p50']}/{w['p99']}/{w['p999']} 10ms{100*r['writes_within_10ms']:.2f} reads", *(f"{100*s['within_slo']:.2f}" for s in r["services"].values()), f"cpu{100*r['cpu']['handlers']:.0f}+{100*r['cpu']['transport']:.0f} crowd{100*r['builder_cpu']['transport']:.0f} steal{100*(r.get('steal_share') or 0):.1f} stall{100*r['stall_share']:.1f}")
 ev = C.defaultdict(list); W = []; Y = C.defaultdict(list); who = C.defaultdict(set); sc = {}; raw = []
 for n in os.listdir(d + "/t"):
     f, _, th = n.split(".", 2); f = int(f); th = re.sub(r"store-|oncue-|-?\d+$", "", th)[:3]; b = open(f"{d}/t/{n}", "rb").read()
@@ -52,9 +53,9 @@ def having(k, t, i):
     j = bisect.bisect(ev[k], (t,))
     while ev[k][j][1] < i: j += 1
     return ev[k][j]
-W.sort(); t0, t1 = W[0][0] + .6e9, W[-1][0] - .2e9; span = (t1 - t0) / 1e9; R = C.defaultdict(list); pids = sorted({f for v in who.values() for f in v})
-for c2, s, c in W[::1 + len(W) // 40000]:
-    if not t0 < c2 < t1 or len(who[s]) < 3: continue
+W.sort(); t0, t1 = W[0][0] + .6e9, W[-1][0] - .2e9; span = (t1 - t0) / 1e9; R = C.defaultdict(lambda: C.defaultdict(list)); OFF = time.time_ns() - time.monotonic_ns(); NV = int(open(d + "/nv").read()); pids = sorted({f for v in who.values() for f in v})
+for c2, s, c in W[::1 + len(W) // 60000]:
+    if not t0 < c2 < t1 or len(who[s]) < 3 or NV > 1 and (c2 + OFF) % 10**8 < 2e7: continue
     try:
         c1 = before(("c1", s, c), c2)[0]; c0 = before(("c0", s, c), c1)[0]; s1, _, s0, L = after(("s1", s, c), c1)
         sv, i, _, _ = after(("sv", s, L), s1); an = ev["an", s0, L][0][0]
@@ -64,8 +65,8 @@ for c2, s, c in W[::1 + len(W) // 40000]:
     ends = sorted(v[2] for v in P.values())
     S = [("gate", c1 - c0), ("req", s0 - c1), ("take", s1 - s0), ("line", sv - s1), ("Lq", P[L][1] - sv), ("Lf", P[L][2] - P[L][1])]
     for f in set(P) - {L}: S += [("hop", P[f][0] - sv), ("Fq", P[f][1] - P[f][0]), ("Ff", P[f][2] - P[f][1])]
-    for k, v in S + [("two", ends[1] - sv), ("three", ends[2] - sv), ("commit", an - sv), ("ans", c2 - an), ("all", c2 - c0)]: R[k].append(v)
-print(*(k + q(v) for k, v in R.items()))
+    for k, v in S + [("two", ends[1] - sv), ("three", ends[2] - sv), ("commit", an - sv), ("after3", an - ends[2]), ("srv", an - s0), ("ans", c2 - an), ("all", c2 - c0)]: R[(c2 + OFF) // 10**8 % NV][k].append(v)
+for i in sorted(R): print(*(k + q(v) for k, v in R[i].items()))
 for f in pids[:2]:
     rows = [(k[1], [x for t, x in v if t0 < t < t1]) for k, v in sorted(Y.items()) if k[0] == f]
     print(" LF"[1 + pids.index(f)] + ":", *(f"{k} {len(v)/span:.0f}x{q(v)}" + (f"={sum(v)/span/1e7:.0f}%" if k[0] == "m" else "") for k, v in rows if len(v) > 20 * span and (k[0] != "m" or sum(v) / span > 2e7)))

@@ -60,6 +60,8 @@ struct Resident<Waiter> {
     rank: usize,
     /// It is among [`Engine::stirred`].
     is_stirred: bool,
+    /// It is among [`Engine::fresh`].
+    is_fresh: bool,
     is_leaving: bool,
     /// As of when it last advanced.
     wake_at: Time,
@@ -148,6 +150,8 @@ pub struct Engine<Waiter> {
     residents: BTreeMap<usize, Resident<Waiter>>,
     /// The slots of those that have had an input since they last advanced, or whose time has come.
     stirred: VecDeque<usize>,
+    /// Those of them that have had an input since they last [replicated](Self::replicate).
+    fresh: Vec<usize>,
     /// When each wants to advance, and its slot.
     timers: BTreeSet<(Time, usize)>,
     usage: Usage,
@@ -158,8 +162,9 @@ pub struct Engine<Waiter> {
 
 impl<Waiter> Default for Engine<Waiter> {
     fn default() -> Self {
-        let (residents, stirred, timers, usage, outgoing, rebuffs, compactor) = Default::default();
-        Self { residents, stirred, timers, usage, outgoing, rebuffs, compactor }
+        let (residents, stirred, fresh, timers) = Default::default();
+        let (usage, outgoing, rebuffs, compactor) = Default::default();
+        Self { residents, stirred, fresh, timers, usage, outgoing, rebuffs, compactor }
     }
 }
 
@@ -172,6 +177,7 @@ impl<Waiter> Engine<Waiter> {
             shard_id,
             rank,
             is_stirred: false,
+            is_fresh: false,
             is_leaving: false,
             wake_at: Time::MAX,
             waiting: BTreeMap::new(),
@@ -198,6 +204,9 @@ impl<Waiter> Engine<Waiter> {
         let resident = self.residents.get_mut(&slot)?;
         if !std::mem::replace(&mut resident.is_stirred, true) {
             self.stirred.push_back(slot);
+        }
+        if !std::mem::replace(&mut resident.is_fresh, true) {
+            self.fresh.push(slot);
         }
         Some(resident)
     }
@@ -305,8 +314,12 @@ impl<Waiter> Engine<Waiter> {
     /// Starts the saves and messages that the inputs so far call for. A server that sends those on
     /// their way before [`advance`](Self::advance) has them travel while it applies entries.
     pub fn replicate(&mut self, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
-        for &slot in &self.stirred {
-            let resident = self.residents.get_mut(&slot).expect("it goes only as it advances");
+        for slot in self.fresh.drain(..) {
+            let Some(resident) = self.residents.get_mut(&slot) else { continue };
+            resident.is_fresh = false;
+            if !resident.is_stirred {
+                continue;
+            }
             resident.run(|replica| replica.replicate(now));
             resident.pass_on(slot, &mut self.outgoing, server);
             server.answer(

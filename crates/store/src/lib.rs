@@ -87,4 +87,5 @@ pub fn shard_of(key: &[u8], shard_count: usize) -> usize {
 }
 /// Trial.
 #[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *K }}; }
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| std::env::var($n).map_or(vec![$d], |v| v.split(',').map(|it| it.parse().unwrap()).collect()));
+if K.len() == 1 { K[0] } else { K[(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 / 100) as usize % K.len()] } }}; }

@@ -176,7 +176,7 @@ impl Driver {
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
 crate::tr::ev("tu", self.machines.iter().position(|it| std::ptr::eq(&**it, machine)).unwrap_or(0) as u64, took.as_nanos() as u64, 0); // TR
-        if took > Duration::from_micros(oncue_store::knob!("SHORT", 300)) {
+        if took > Duration::from_micros(oncue_store::knob!("SHORT", 300)) && (oncue_store::knob!("OWN", 0) > 0 || machine.thread.get().is_none_or(|it| it.id() != thread::current().id())) {
             let was_from = Time::from_nanos(machine.visits_from_ns.load(Relaxed));
             let visits_from = visits_after(was_from, started_at, took);
             machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);

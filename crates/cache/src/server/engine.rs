@@ -42,6 +42,8 @@ pub(super) struct Engine {
     number: usize,
     /// Its last turn ended before the applying, so that the links could send meanwhile.
     has_yielded: bool,
+    /// How many replicas its last turn left to advance.
+    lined_up: usize,
     shared: Arc<Shared>,
     replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
@@ -92,7 +94,7 @@ impl Driven for Engine {
     }
 
     fn is_swamped(&self) -> bool {
-        self.inbox().inputs.bytes() > VISITED_BYTES_MAX
+        self.inbox().inputs.bytes() > VISITED_BYTES_MAX * oncue_store::knob!("SWAMP", 1) as usize
     }
 
     fn do_chore(&mut self) -> bool {
@@ -118,6 +120,7 @@ impl Engine {
         let mut engine = Self {
             number,
             has_yielded: false,
+            lined_up: 0,
             outlets: Outlets::new(Arc::clone(&shared), queues),
             shared,
             replicas,
@@ -327,13 +330,25 @@ crate::tr::ev("s1", header.shard_id.get(), attempt.0.client as u64, arrived_at.a
 
     fn advance(&mut self, mut now: Time) {
         let conditions = self.conditions();
-        for _ in 0..self.replicas.line_up(now) {
+        let was_cut = self.lined_up > 0;
+        if self.lined_up == 0 {
+            self.lined_up = self.replicas.line_up(now);
+        }
+        while self.lined_up > 0 {
+            self.lined_up -= 1;
             self.replicas.advance_next(&conditions, &mut self.outlets, now);
+            let Inbox { inputs, orders, .. } = self.inbox();
+            if self.lined_up > 0 && (inputs.len() > 0 || !orders.is_empty()) && crate::now() > now + Duration::from_micros(oncue_store::knob!("CUT", 30)) {
+                break;
+            }
             // A turn of many replicas is long, so the writes that come meanwhile are taken in.
             if self.inbox().inputs.len() > 0 && crate::now() > now + LOOK_INTERVAL {
                 self.take_news();
                 now = crate::now();
             }
+        }
+        if was_cut || self.lined_up > 0 {
+            self.shared.driver.notify(self.number);
         }
         self.outlets.send_saves();
         self.inbox().usage.store(self.replicas.usage());

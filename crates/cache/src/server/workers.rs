@@ -114,6 +114,7 @@ impl Worker {
 let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) }); tr("l0"); let t0 = crate::tr::ns(); // TR
         let mut timed = |write: &dyn Fn() -> std::io::Result<()>| {
             let started = Instant::now();
+{ static US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("FAKE").map_or(0, |v| v.parse().unwrap())); if *US > 0 { thread::sleep(Duration::from_micros(*US)) } } // TR
             self.insist(write).map(|()| took += started.elapsed())
         };
         if has_batch {

@@ -280,7 +280,10 @@ impl Replica {
             Output::Send(member, next) => *member == to && next.is_append(),
             _ => false,
         };
-        envelope.can_wait() && self.outputs.iter().any(repeats)
+        if let Some(ack) = envelope.acknowledged() && crate::knob!("ACKS", 1) > 0 {
+            return self.outputs.iter().any(|it| matches!(it, Output::Send(member, next) if *member == to && next.acknowledged() >= Some(ack)));
+        }
+        envelope.can_wait() && (self.outputs.iter().any(repeats) || crate::knob!("NOTICE", 1) > 0 && self.rounds.has_line())
     }
 
     /// Turns one of the library's messages into a letter, unless it must not or need not be sent.

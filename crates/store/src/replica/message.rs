@@ -72,6 +72,12 @@ impl Envelope {
         matches!(self.body, Body::ChunkTaken { next: Some(_), .. })
     }
 
+    /// The entry up to which it says that its sender has the leader's log, with the leader's term.
+    pub(super) fn acknowledged(&self) -> Option<(u64, u64)> {
+        let Body::Raft(message) = &self.body else { return None };
+        Some((message.term, message.acknowledged()?))
+    }
+
     pub(super) fn is_append(&self) -> bool {
         matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append)
     }

@@ -77,6 +77,7 @@ impl Rounds {
         self.line.push_back((start_by, request));
     }
 
+    pub(super) fn has_line(&self) -> bool { !self.line.is_empty() }
     /// When a request may next have to be refused.
     pub(super) fn review_at(&self) -> Option<Time> {
         self.review_at.filter(|_| !self.line.is_empty())
@@ -110,12 +111,24 @@ impl Rounds {
     }
 
     /// Whether it has so few writes, in line and under way, that gathering them would save little.
-    fn is_light(&self, now: Time) -> bool {
+    fn is_light(&self) -> bool {
         let waiting = self.line.iter().map(|(_, request)| request.weight_bytes);
         self.backlog.is_none()
-            && (self.under_way.len() + self.line.len() <= LIGHT_WRITES_MAX
+            && self.under_way.len() + self.line.len() <= LIGHT_WRITES_MAX
             && self.bytes_under_way() + waiting.sum::<usize>() < BYTES_MIN
-            || self.under_way.len() < crate::knob!("N", 0) as usize && self.under_way.back().is_none_or(|it| it.started_at + Duration::from_micros(crate::knob!("GAP", 200)) <= now))
+    }
+
+    /// Whether enough has gathered for another round beside those under way. They are spread
+    /// evenly over the time that one takes, so the slower anything is, the fewer there are.
+    fn has_gathered(&self, now: Time) -> bool {
+        let Some((first, last)) = self.under_way.front().zip(self.under_way.back()) else {
+            return true;
+        };
+        let round_time = self.window.round_time().max(now.saturating_sub(first.started_at));
+        self.backlog.is_none()
+            && self.line.len() >= crate::knob!("M", 4) as usize
+            && last.started_at + round_time / crate::knob!("K", 6) as u32 <= now
+            && self.bytes_under_way() < self.window.bytes()
     }
 
     fn is_overloaded(&self, now: Time) -> bool {
@@ -219,10 +232,10 @@ impl Replica {
     fn is_round_due(&self) -> bool {
         let under_way = &self.rounds.under_way;
         let has_room =
-            || under_way.len() < ROUNDS_UNDER_WAY_MAX || self.rounds.bytes_under_way() < BYTES_MIN;
+            || under_way.len() < ROUNDS_UNDER_WAY_MAX || crate::knob!("ROOM", 0) > 0 && self.rounds.backlog.is_none() && self.rounds.bytes_under_way() < self.rounds.window.bytes() || self.rounds.bytes_under_way() < BYTES_MIN;
         // A slow leader judges the other disks by how they keep up with its own flushes.
         let is_light =
-            || self.rounds.is_light(self.now) && !self.is_disk_stalled() && !self.was_disk_slow();
+            || (self.rounds.is_light() || self.rounds.has_gathered(self.now)) && !self.is_disk_stalled() && !self.was_disk_slow();
         !self.rounds.line.is_empty()
             && self.leads()
             && self.node.raft.lead_transferee.is_none()

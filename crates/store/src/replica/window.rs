@@ -121,7 +121,7 @@ impl Window {
 
     /// One stall delays all the rounds that are under way, and at most two of those count here.
     /// So it takes three to make a trend.
-    fn round_time(&self) -> Duration {
+    pub(super) fn round_time(&self) -> Duration {
         self.latest_times.into_iter().min().unwrap_or_default()
     }
 
