@@ -366,6 +366,12 @@ impl<Waiter> Engine<Waiter> {
         }
     }
 
+    /// Has the next replica [apply ahead](Replica::apply_ahead). Returns whether it did.
+    pub fn apply_ahead(&mut self, now: Time) -> bool {
+        let next = self.stirred.front().and_then(|slot| self.residents.get_mut(slot));
+        next.and_then(|resident| resident.run(|replica| replica.apply_ahead(now))) == Some(true)
+    }
+
     /// Lets one replica act, and carries out what it asks.
     pub fn advance_next(
         &mut self,

@@ -98,6 +98,7 @@ impl ServerConfig {
     }
 
     pub(super) fn engines_for(&self, cores: usize) -> Result<usize, Error> {
+let cores = cores.max(3 * oncue_store::knob!("ENG", 0) as usize); // TR
         match self.engines.unwrap_or(cores.div_ceil(CORES_AN_ENGINE).min(ENGINES_MAX)) {
             count @ 1..=ENGINES_MAX => Ok(count),
             count => Err(Error::Invalid(format!("engines is {count}; use 1 to {ENGINES_MAX}"))),

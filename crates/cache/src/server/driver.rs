@@ -82,6 +82,7 @@ impl Driver {
     pub(super) fn run(&self, number: usize, it: Box<dyn Driven>, is_stopping: impl Fn() -> bool) {
         let machine = &self.machines[number];
         machine.thread.get_or_init(thread::current);
+if oncue_store::knob!("PROMPT", 0) > 0 { _ = oncue::wake_promptly() } // TR
         *machine.driven.lock() = Some(it);
         while !is_stopping() {
             let mut guard = machine.driven.lock();
@@ -144,6 +145,7 @@ impl Driver {
         // This and the one after each turn pair up: either a holder sees our news, or we see its
         // lock free.
         fence(SeqCst);
+if oncue_store::knob!("PASSES", 0) > 0 { for _ in 0..32 { if with_news().filter(|machine| self.attend(machine, leave_at)).count() == 0 { return; } if crate::now() > leave_at { break } } } // TR
         for _ in 0..PASSES_MAX {
             if with_news().filter(|machine| self.attend(machine, leave_at)).count() == 0 {
                 return;
@@ -156,12 +158,14 @@ impl Driver {
     fn attend(&self, machine: &Machine, leave_at: Time) -> bool {
         let Some(mut guard) = machine.driven.try_lock() else { return false };
         let visits = Time::from_nanos(machine.visits_from_ns.load(Relaxed))..leave_at;
+if oncue_store::knob!("REST", 1) == 1 && visits.start > crate::now() + Duration::from_millis(oncue_store::knob!("FORGET", 9999)) { machine.visits_from_ns.store(0, Relaxed) } // TR
         let mut driven = guard.as_deref_mut().filter(|it| !it.is_swamped());
         let started_at = crate::now();
         if let Some(driven) = driven.take_if(|_| visits.contains(&started_at)) {
             self.take_turn(machine, driven);
             // The own thread's turns do not count. They are long because it waits for a CPU, and
             // would keep the visitors away for good.
+if oncue_store::knob!("REST", 1) == 0 { drop(guard); fence(SeqCst); return true } // TR
             if let Some(excess) = crate::now().checked_sub(started_at + SHORT_TURN_MAX) {
                 let visits_from = visits_after(visits.start, started_at, excess);
                 machine.visits_from_ns.store(nanoseconds(visits_from), Relaxed);
@@ -180,7 +184,10 @@ impl Driver {
 
     fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven) {
         machine.has_news.swap(false, SeqCst);
+let t0 = crate::tr::ns(); // TR
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
+crate::tr::ev("tu", self.machines.iter().position(|it| std::ptr::eq(&**it, machine)).unwrap_or(0) as u64, crate::tr::ns() - t0, 0); // TR
+if oncue_store::knob!("REST", 1) == 0 { let (at, took) = (Time::from_nanos(t0), Duration::from_nanos(crate::tr::ns() - t0)); if took > SHORT_TURN_MAX { let was = Time::from_nanos(machine.visits_from_ns.load(Relaxed)); machine.visits_from_ns.fetch_max(nanoseconds(visits_after(was, at, took)), Relaxed); } } // TR
         machine.due_at_ns.store(due_at_ns, SeqCst);
         if due_at_ns < self.alarm_at_ns.load(SeqCst) {
             wake(&self.timekeeper);

@@ -36,6 +36,8 @@ const VISITED_BYTES_MAX: usize = 32 << 10;
 const STAGED_MAX: usize = 256;
 /// How long the engine goes on applying while news waits, for which other servers and the disk do.
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+/// A follower that stays behind must still keep its timers, and show readers what it has.
+const STEPS_AHEAD_MAX: usize = 8;
 
 /// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
@@ -44,6 +46,8 @@ pub(super) struct Engine {
     has_yielded: bool,
     /// How many replicas its last turn has left to advance. They go before any that have done so.
     lined_up: usize,
+    /// How often the first of them has applied ahead.
+    steps_ahead: usize,
     shared: Arc<Shared>,
     replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
@@ -64,6 +68,7 @@ impl Driven for Engine {
         self.take_inputs(crate::now());
         self.replicas.replicate(&mut self.outlets, crate::now());
         let is_awaited = self.replicas.outgoing().is_pressing();
+let is_awaited = is_awaited || oncue_store::knob!("YS", 0) > 0 && self.outlets.has_saves(); // TR
         self.outlets.send_saves();
         self.has_yielded = is_awaited && !self.has_yielded;
         if !self.has_yielded {
@@ -95,6 +100,7 @@ impl Driven for Engine {
     }
 
     fn is_swamped(&self) -> bool {
+if oncue_store::knob!("SWAMP", 0) > 0 { return self.inbox().inputs.bytes() > 4 * VISITED_BYTES_MAX } // TR
         self.inbox().inputs.bytes() > VISITED_BYTES_MAX
     }
 
@@ -122,6 +128,7 @@ impl Engine {
             number,
             has_yielded: false,
             lined_up: 0,
+            steps_ahead: 0,
             outlets: Outlets::new(Arc::clone(&shared), queues),
             shared,
             replicas,
@@ -226,6 +233,7 @@ impl Engine {
                 let attempt = self.read_attempt(&payload);
                 match attempt.and_then(|(request, wait)| Ok((check(request)?, wait))) {
                     Ok(attempt) => {
+crate::tr::ev("s1", header.shard_id.get(), attempt.0.client as u64, arrived_at.as_nanos() as u64); // TR
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
                             if !replica.turns_away(
@@ -335,10 +343,17 @@ impl Engine {
             self.lined_up = self.replicas.line_up(now);
         }
         while self.lined_up > 0 {
-            self.lined_up -= 1;
-            self.replicas.advance_next(&conditions, &mut self.outlets, now);
+if oncue_store::knob!("AHEAD", 1) == 0 { self.steps_ahead = 99 } // TR
+            if self.steps_ahead < STEPS_AHEAD_MAX && self.replicas.apply_ahead(now) {
+                self.steps_ahead += 1;
+            } else {
+                (self.lined_up, self.steps_ahead) = (self.lined_up - 1, 0);
+                self.replicas.advance_next(&conditions, &mut self.outlets, now);
+            }
             let Inbox { inputs, orders, .. } = self.inbox();
             let has_news = || inputs.len() > 0 || !orders.is_empty();
+if oncue_store::knob!("CUT", 1) == 0 { continue } // TR
+if self.lined_up > 0 && oncue_store::knob!("CUT", 1) == 2 && has_news() { break } // TR
             if self.lined_up > 0 && has_news() && crate::now() > now + LOOK_INTERVAL {
                 break;
             }

@@ -67,6 +67,7 @@ impl Outlets {
         driver.notify(self.shared.links_machine());
     }
 
+pub(super) fn has_saves(&self) -> bool { !self.saves.is_empty() } // TR
     pub(super) fn send_saves(&mut self) {
         if !self.saves.is_empty() {
             drop(self.queues.saves.send(std::mem::take(&mut self.saves)));
@@ -131,6 +132,7 @@ impl Surroundings for Outlets {
     }
 
     fn save(&mut self, slot: usize, save: Save) {
+if let Some(e) = save.entries.last() { crate::tr::ev("sv", self.shared.slot(slot).id, e.index, save.entries.len() as u64); } // TR
         self.saves.push((slot, save));
     }
 

@@ -126,11 +126,15 @@ impl Rounds {
         let Some((first, last)) = self.under_way.front().zip(self.under_way.back()) else {
             return true;
         };
+if crate::knob!("PACE", 1) == 0 { return false } // TR
         let round_time = self.window.round_time().max(now.saturating_sub(first.started_at));
         self.backlog.is_none()
             && self.line.len() >= LIGHT_WRITES_MAX
             && last.started_at + round_time / ROUNDS_A_ROUND_TIME <= now
             && self.bytes_under_way() < self.window.bytes()
+            // It will wait for the flush before it, and that counts in its time. On slow disks,
+            // writes would then be refused as late that could have been saved.
+            && self.line.front().is_some_and(|(start_by, _)| now + 2 * round_time < *start_by)
     }
 
     fn is_overloaded(&self, now: Time) -> bool {

@@ -27,7 +27,9 @@ const FLUSH_HANG: Duration = Duration::from_secs(5);
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(5);
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(1);
 /// The paths to this many entries' keys fit in a core's cache together.
-const APPLIED_TOGETHER_MAX: usize = 32;
+const APPLIED_TOGETHER_MAX: u64 = 32;
+/// These take about as long as a hop between two servers.
+const APPLIED_AHEAD: u64 = 8;
 
 /// Something that must wait until everything before it is on disk.
 pub(super) enum AfterFlush {
@@ -356,12 +358,36 @@ impl Replica {
         let last = if self.life.trusted { committed } else { self.saving.flushed_commit };
         let had_work = self.state.summary.index < last;
         while self.state.summary.index < last {
-            let indices = (self.state.summary.index + 1..=last).take(APPLIED_TOGETHER_MAX);
-            let entries: Vec<_> = indices.map(|index| self.node.store().entry(index)).collect();
-            self.apply(&entries);
+            self.apply_up_to(last.min(self.state.summary.index + APPLIED_TOGETHER_MAX));
         }
         self.report_applied();
         had_work
+    }
+
+    /// As follower, applies a few of the entries that [`Replica::advance`] would, if those are
+    /// many, and returns true. No write waits for them, so a host can see to its news in between.
+    /// Readers are shown none until it has advanced.
+    pub fn apply_ahead(&mut self, now: Time) -> bool {
+        let is_due = |it: &Self| {
+            let ahead = it.node.raft.raft_log.committed.saturating_sub(it.state.summary.index);
+            ahead > APPLIED_AHEAD && it.life.trusted && !it.leads()
+        };
+        if !is_due(self) {
+            return false;
+        }
+        self.now = now;
+        self.pass_on_decisions();
+        if is_due(self) {
+            self.apply_up_to(self.state.summary.index + APPLIED_AHEAD);
+            self.report_applied();
+            self.pass_on_decisions();
+        }
+        true
+    }
+
+    fn apply_up_to(&mut self, last: u64) {
+        let indices = self.state.summary.index + 1..=last;
+        self.apply(&Vec::from_iter(indices.map(|index| self.node.store().entry(index))));
     }
 
     fn report_applied(&mut self) {
