@@ -151,6 +151,7 @@ impl<Waiter> Gate<Waiter> {
         self.is_busy = self.pace.is_busy(want.timeout);
         let gathers =
             (self.is_busy || self.pace.is_slow(want.timeout)) && now + 2 * PAUSE < send_by;
+let gathers = gathers && crate::knob!("GATHER", 1) > 0; // TR
         if (may_go && !gathers || is_exempt) && now < send_by {
             return Some(self.admit(kind, (want.deadline, needed), now));
         }

@@ -126,6 +126,7 @@ impl Rounds {
         let Some((first, last)) = self.under_way.front().zip(self.under_way.back()) else {
             return true;
         };
+if crate::knob!("PACE", 1) == 0 { return false } // TR
         let round_time = self.window.round_time().max(now.saturating_sub(first.started_at));
         self.backlog.is_none()
             && self.line.len() >= LIGHT_WRITES_MAX
