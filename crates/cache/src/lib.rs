@@ -43,6 +43,7 @@ mod format;
 mod map;
 mod scan;
 mod server;
+mod tr; // TR
 mod unique;
 mod wire;
 

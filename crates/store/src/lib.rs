@@ -73,6 +73,7 @@ pub use writer::{
     Attempt, Ending, Hints, RETRY_TIME, Retry, Source, Step, Timing, Writer, WriterSet,
 };
 
+#[doc(hidden)] #[macro_export] macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| std::env::var($n).map_or(vec![$d], |v| v.split(',').map(|it| it.parse().unwrap()).collect())); if K.len() == 1 { K[0] } else { K[(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 / 100) as usize % K.len()] } }}; } // TR
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 3;
 

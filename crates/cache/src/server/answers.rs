@@ -72,6 +72,7 @@ impl Ushers {
     pub(super) fn send_all(&mut self, answers: impl Iterator<Item = (Waiter, Answer)>) {
         let now = LazyCell::new(crate::now);
         let mut answers = answers.map(|(waiter, answer)| {
+if let Some((_, v)) = waiter.visit { crate::tr::ev("an", 0, v.arrived_at.as_nanos() as u64, 0); } // TR
             let notice =
                 waiter.visit.map(|(kind, visit)| self.0[kind as usize].answer(visit, *now));
             (waiter, (answer, notice.unwrap_or_default()))

@@ -180,7 +180,9 @@ impl Driver {
 
     fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven) {
         machine.has_news.swap(false, SeqCst);
+let t0 = crate::tr::ns(); // TR
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
+crate::tr::ev("tu", self.machines.iter().position(|it| std::ptr::eq(&**it, machine)).unwrap_or(0) as u64, crate::tr::ns() - t0, 0); // TR
         machine.due_at_ns.store(due_at_ns, SeqCst);
         if due_at_ns < self.alarm_at_ns.load(SeqCst) {
             wake(&self.timekeeper);

@@ -230,6 +230,7 @@ impl Engine {
                 let attempt = self.read_attempt(&payload);
                 match attempt.and_then(|(request, wait)| Ok((check(request)?, wait))) {
                     Ok(attempt) => {
+crate::tr::ev("s1", header.shard_id.get(), attempt.0.client as u64, arrived_at.as_nanos() as u64); // TR
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
                             if !replica.turns_away(

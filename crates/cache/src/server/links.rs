@@ -51,6 +51,7 @@ impl CallEnds {
 
 impl Sink for CallEnds {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
+crate::tr::ev("se", self as *const Self as u64, 0, token); // TR
         let is_delivered = matches!(outcome, Outcome::Response(Ok(_)));
         self.ended
             .push((token, is_delivered, crate::now()))
@@ -86,10 +87,12 @@ struct Way<'a> {
 
 impl Carrier for Way<'_> {
     fn send_note(&mut self, message: &[u8]) -> bool {
+crate::tr::ev("sn", 0, message.len() as u64, 0); // TR
         self.messenger.send(self.route, message)
     }
 
     fn call(&mut self, message: &[u8], timeout: Duration, token: u64) {
+crate::tr::ev("sc", Arc::as_ptr(self.call_ends) as u64, message.len() as u64, token); // TR
         let client = self.client.with_timeout(timeout);
         client.start(self.route, REPLICATE, message.into(), self.call_ends.clone(), token);
     }
@@ -172,6 +175,7 @@ impl Links {
                     }
                 }
                 Heard::Frame { payload, arrived_at } => {
+crate::tr::ev("fr", 0, payload.len() as u64, arrived_at.as_nanos() as u64); // TR
                     let link_id = link_id_of(&payload).unwrap_or(0);
                     let sort = |((shard_id, from), urgency), envelope: &[u8], arrived_at| {
                         let Some(slot) = shared.find(shard_id) else { return };

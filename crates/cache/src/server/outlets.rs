@@ -131,6 +131,7 @@ impl Surroundings for Outlets {
     }
 
     fn save(&mut self, slot: usize, save: Save) {
+if let Some(e) = save.entries.last() { crate::tr::ev("sv", self.shared.slot(slot).id, e.index, save.entries.len() as u64); } // TR
         self.saves.push((slot, save));
     }
 

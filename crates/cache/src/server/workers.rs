@@ -113,12 +113,15 @@ impl Worker {
         let for_log = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only);
         let by_id = for_log.map(|(slot, save)| (self.shared.slot(*slot).id, save));
         let (has_batch, mut took) = (by_id.clone().next().is_some(), Duration::ZERO);
+let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) }); tr("l0"); let t0 = crate::tr::ns(); // TR
         let mut timed = |write: &dyn Fn() -> std::io::Result<()>| {
             let started = Instant::now();
+{ static US: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("FAKE").map_or(0, |v| v.parse().unwrap())); if *US > 0 { thread::sleep(Duration::from_micros(*US)) } } // TR
             self.insist(write).map(|()| took += started.elapsed())
         };
         if has_batch {
             timed(&|| self.disk.save(by_id.clone()))?;
+crate::tr::ev("yl", 0, t0, 0); tr("l1"); // TR
         }
         let [before, after] = Stamping::sort_reports(saves, self.disk.shows_own_end());
         if !before.is_empty() {
@@ -126,7 +129,9 @@ impl Worker {
         }
         let has_stamp = !after.is_empty();
         if has_stamp {
+let t0 = crate::tr::ns(); // TR
             timed(&|| self.disk.secure_end())?;
+crate::tr::ev("ys", 0, t0, 0); // TR
             report(after);
         }
         if has_batch {

@@ -146,6 +146,7 @@ impl Window {
         }
         self.base = if fill.is_small { took } else { self.base.min(took) };
         let target = self.base + DELAY_ALLOWED.max(self.base / 2);
+let target = self.base + Duration::from_micros(crate::knob!("DELAY", 1000)).max(self.base / 2 * crate::knob!("HALVES", 1) as u32); let fill = Fill { is_one_of_many: fill.is_one_of_many && crate::knob!("MANY", 1) > 0, ..fill }; // TR
         let resize = |bytes: usize| {
             let factor = target.div_duration_f64(took).clamp(0.7, 1.5);
             ((bytes as f64 * factor) as usize + GROWTH_BYTES).clamp(BYTES_MIN, BYTES_MAX)

@@ -161,6 +161,7 @@ impl ShardWriters {
 }
 
 impl ShardWriter {
+fn tr(&self, k: &'static str, y: u64) { crate::tr::ev(k, self.routes.header(self.shard, Default::default(), 0, Default::default()).shard_id.get(), self.owner.as_ref().map_or(0, |it| it.client as u64), y); } // TR
     pub(super) fn write(
         self: &Arc<Self>,
         write: Timed,
@@ -168,6 +169,7 @@ impl ShardWriter {
         retry: Retry,
         caller: Caller,
     ) {
+self.tr("c0", 0); // TR
         self.handle(0, Input::Write(write, deadline, retry, caller));
     }
 

@@ -93,6 +93,7 @@ impl ShardWriter {
     }
 
     fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
+self.tr("c1", payload.len() as u64); // TR
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
@@ -119,6 +120,7 @@ impl ShardWriter {
     }
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
+self.tr("c2", matches!(&input, Input::Answer(Answer::Done(..), ..)) as u64); // TR
         let Sending { number, gate, rank, sent_at, size_time, .. } = sending;
         let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
         match &input {
