@@ -191,16 +191,25 @@ impl Story {
         }
     }
 
-    /// The commands that `shard export` makes of the one folder that a server has set aside.
-    fn export(&self, server: usize) -> String {
+    /// The one folder that a server has set aside.
+    fn set_aside(&self, server: usize) -> String {
         let folders = fs::read_dir(self.disk(server).path().join("set-aside")).unwrap();
         let folders = Vec::from_iter(folders.map(|it| it.unwrap().path().display().to_string()));
         assert_eq!(folders.len(), 1, "{folders:?}");
+        folders[0].clone()
+    }
+
+    /// The commands that `shard export` makes of that.
+    fn export(&self, server: usize) -> String {
+        printed(oncue(&["shard", "export", &self.set_aside(server)]))
+    }
+
+    /// The same for a replica that was killed or frozen just after its writes. Each entry says that
+    /// the write before it was saved, so only the last may be doubtful.
+    fn export_with_last_write(&self, server: usize) -> String {
         let scratch = Scratch::new().unwrap();
-        let doubtful = scratch.path().join("doubtful");
-        let output =
-            oncue(&["shard", "export", &folders[0], "--doubtful", doubtful.to_str().unwrap()]);
-        // A replica that was killed may not have saved that its last writes were committed.
+        let (folder, doubtful) = (self.set_aside(server), scratch.path().join("doubtful"));
+        let output = oncue(&["shard", "export", &folder, "--doubtful", doubtful.to_str().unwrap()]);
         let (error, doubtful) = (String::from_utf8(output.stderr), fs::read_to_string(doubtful));
         let (error, doubtful) = (error.unwrap(), doubtful.unwrap());
         let is_unconfirmed =
@@ -208,6 +217,7 @@ impl Story {
         let mut gaps = error.split(". The cache held").next().unwrap().split("; ");
         assert!(output.status.success() || error.contains("had not learnt"), "{error}");
         assert!(output.status.success() || gaps.all(is_unconfirmed), "{error}");
+        assert!(doubtful.lines().count() <= 2, "{doubtful}");
         String::from_utf8(output.stdout).unwrap() + &doubtful
     }
 }
@@ -436,7 +446,7 @@ fn writes_that_are_given_up_are_set_aside_and_can_be_exported() {
     story.await_ready(0);
     client.expect("get early0 late0\r\n", "END\r\n");
 
-    let commands = story.export(0);
+    let commands = story.export_with_last_write(0);
     assert!(commands.contains("set brief 7 ") && !commands.contains("set brief 7 0 "));
     assert_eq!(commands.lines().count(), 2 * (story.saved.len() + 1));
     client.expect(&commands, &"STORED\r\n".repeat(story.saved.len() + 1));

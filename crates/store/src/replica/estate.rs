@@ -9,12 +9,13 @@ use raft::eraftpb::Entry;
 use super::Replica;
 use crate::Snapshot;
 
-/// A replica's state, and the committed entries that are yet to be applied. Taking one copies no
-/// keys.
+/// A replica's state, and the entries that it had yet to apply. Taking one copies no keys.
 #[derive(Clone)]
 pub struct Estate {
     applied: Snapshot,
+    /// The committed ones.
     entries: Vec<Entry>,
+    unconfirmed: Vec<Entry>,
 }
 
 impl Estate {
@@ -25,15 +26,20 @@ impl Estate {
         (self.applied.epoch, end) > (other.epoch, other.state.summary.index)
     }
 
-    /// The term and the index of its last entry.
+    /// The term and the index of its last committed entry.
     pub fn end(&self) -> (u64, u64) {
         let summary = &self.applied.state.summary;
         self.entries.last().map_or((summary.term, summary.index), |last| (last.term, last.index))
     }
 
-    /// Applies them. No replica may be started from the result.
+    /// The entries after that. Their writes may have been acknowledged, or may never be saved.
+    pub fn unconfirmed(&self) -> &[Entry] {
+        &self.unconfirmed
+    }
+
+    /// Applies the committed entries. No replica may be started from the result.
     pub fn into_snapshot(self) -> Snapshot {
-        let Self { mut applied, entries } = self;
+        let Self { mut applied, entries, .. } = self;
         // One that is malformed stays in the copy's log, where an export reports it.
         let _ = entries.iter().try_for_each(|entry| applied.state.apply(entry).map(drop));
         applied
@@ -50,10 +56,10 @@ impl Replica {
     /// `None` if it has nothing that belongs on a disk.
     pub fn estate(&self) -> Option<Box<Estate>> {
         (!self.is_volatile() && self.node.store().last() > 0).then(|| {
-            let mut entries = self.unapplied();
             // In a snapshot, the others would pass for saved.
-            entries.retain(|entry| entry.index <= self.node.raft.raft_log.committed);
-            Box::new(Estate { applied: self.snapshot(), entries })
+            let is_committed = |entry: &Entry| entry.index <= self.node.raft.raft_log.committed;
+            let (entries, unconfirmed) = self.unapplied().into_iter().partition(is_committed);
+            Box::new(Estate { applied: self.snapshot(), entries, unconfirmed })
         })
     }
 

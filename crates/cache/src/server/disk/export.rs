@@ -41,6 +41,8 @@ pub struct Export {
 
 /// How the name of an empty file in a copy begins. A term and an index follow.
 const COMMITTED: &str = "committed-";
+/// A second log in a copy that was mended, with the entries after that one.
+pub(super) const UNCONFIRMED: &str = "unconfirmed";
 
 /// A shard's number, and how many shards its cache has.
 type Place = (usize, usize);
@@ -188,6 +190,13 @@ impl Export {
         paths.filter_map(|path| shard_of(&path)).for_each(|id| _ = logs.entry(id).or_default());
         let commit = noted_commit(folder).filter(|_| is_set_aside);
         logs.values_mut().for_each(|log| log.noted_commit = commit);
+        if is_set_aside {
+            let path = folder.join(UNCONFIRMED);
+            let mut unconfirmed = Salvage::of_log(&path).map_err(Error::at(&path))?.shards;
+            for (id, log) in &mut logs {
+                log.entries.extend(unconfirmed.remove(id).unwrap_or_default().entries);
+            }
+        }
         let with_snapshot = |(id, log)| {
             let path = snapshot_path(folder, id);
             Ok((id, self.read_snapshot(&path, id).map_err(Error::at(&path))?, log))

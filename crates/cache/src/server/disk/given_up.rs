@@ -7,11 +7,11 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use oncue_store::Estate;
+use oncue_store::{Estate, Promises};
 
 use super::device::DeviceReader;
-use super::export::{Export, note_commit, shard_of};
-use super::folder::{dated, snapshot_path};
+use super::export::{Export, UNCONFIRMED, note_commit, shard_of};
+use super::folder::{dated, flush, snapshot_path};
 use super::log::Log;
 use super::open::Disk;
 use super::scrub::is_damaged;
@@ -79,16 +79,32 @@ impl Disk {
         note_commit(copy, estate.end())?;
         let path = snapshot_path(copy, shard_id);
         let file = DeviceReader::open(&path, &|_| Ok(()));
-        if is_damaged(&path, file.and_then(|file| snapshots::check(file, shard_id)))? {
-            self.keep_damaged(&path)?;
-        } else if Export::end_of(copy).is_some()
-            || snapshots::read_start(&path, (shard_id, 0), 1)?
-                .is_some_and(|snapshot| !estate.is_ahead_of(&snapshot))
-        {
+        let has_rotted = is_damaged(&path, file.and_then(|file| snapshots::check(file, shard_id)))?;
+        if !has_rotted && Export::end_of(copy).is_some() {
             return Ok(());
+        }
+        // The snapshot is worth writing even if this fails.
+        let kept = keep_unconfirmed(copy, shard_id, &estate);
+        if has_rotted {
+            self.keep_damaged(&path)?;
+        } else if snapshots::read_start(&path, (shard_id, 0), 1)?
+            .is_some_and(|snapshot| !estate.is_ahead_of(&snapshot))
+        {
+            return kept;
         }
         let snapshot = estate.into_snapshot();
         self.check_room_for(&snapshot)?;
-        snapshots::write_paced(&path, (shard_id, self.log.format()), snapshot, || false, || false)
+        snapshots::write_paced(&path, (shard_id, self.log.format()), snapshot, || false, || false)?;
+        kept
     }
+}
+
+/// They get a log of their own, since the library writes no entry before a gap in the copy's.
+fn keep_unconfirmed(copy: &Path, shard_id: u64, estate: &Estate) -> io::Result<()> {
+    if estate.unconfirmed().is_empty() {
+        return Ok(());
+    }
+    let log = Log::open(&copy.join(UNCONFIRMED))?;
+    log.take_copies(shard_id, estate.unconfirmed(), Promises::default())?;
+    flush(copy)
 }

@@ -345,16 +345,25 @@ impl Log {
             Err(error) if is_corruption(&error) => Ok(()),
             entry => entry.map(|entry| entries.push(entry)),
         })?;
-        let promises = self.promises(shard_id).unwrap_or_default();
+        other.take_copies(shard_id, &entries, self.promises(shard_id).unwrap_or_default())
+    }
+
+    /// For a new log that only an export will read. The entries may have gaps.
+    pub(super) fn take_copies(
+        &self,
+        shard_id: u64,
+        entries: &[Entry],
+        promises: Promises,
+    ) -> io::Result<()> {
         let runs = entries.chunk_by(|one, next| one.index + 1 == next.index);
         for entries in runs.flat_map(|run| run.chunks(COPIED_ENTRIES_MAX)) {
             let mut batch = LogBatch::default();
             // The library allows no gap. A salvage, by which copies are read, passes this over.
             batch.add_command(shard_id, Command::Compact { index: entries[0].index });
             batch.add_entries::<Entries>(shard_id, entries).map_err(convert)?;
-            other.engine.load().write(&mut batch, false).map_err(convert)?;
+            self.engine.load().write(&mut batch, false).map_err(convert)?;
         }
-        other.flush(LogBatch::default(), [(shard_id, Some(promises))].into())
+        self.flush(LogBatch::default(), [(shard_id, Some(promises))].into())
     }
 
     /// Writes the saves as one atomic batch, and flushes it. If it fails, it may be tried again.

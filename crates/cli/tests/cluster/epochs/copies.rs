@@ -82,7 +82,31 @@ fn an_overruled_replica_keeps_what_has_rotted_in_its_log_or_its_snapshot() {
         signal(story.pids[0].unwrap(), Signal::SIGCONT);
         story.save("k", "new");
         wait_until("it has joined", || story.run("shard status").status.success());
-        let export = story.export(0);
+        let export = story.export_with_last_write(0);
         assert!((0..20).all(|key| export.contains(&format!("\nold-{key}\r"))));
     }
+}
+
+/// s0 is killed at once, so that it has seldom saved that the last write was committed.
+#[test]
+fn an_overruled_replica_keeps_a_rotten_write_that_it_did_not_know_to_be_saved() {
+    let mut story = Story::begin("first");
+    story.stop(2, Signal::SIGKILL);
+    story.save("k", "old");
+    (0..2).for_each(|server| story.stop(server, Signal::SIGKILL));
+    story.restart(0, Kept);
+    story.await_page(0, "default/0");
+    signal(story.pids[0].unwrap(), Signal::SIGSTOP);
+    wait_until("it is frozen", || crate::support::is_frozen(story.pids[0].unwrap()));
+    crate::support::rot(story.disk(0).path().join("log/0000000000000001.raftlog"), "old-19");
+    story.reboot(1, Empty);
+    story.restart(2, Kept);
+    story.trust_one_of(&[2]);
+    signal(story.pids[0].unwrap(), Signal::SIGCONT);
+    story.save("k", "new");
+    wait_until("it has joined", || story.run("shard status").status.success());
+    // It finishes mending before it stops.
+    story.stop(0, Signal::SIGTERM);
+    let export = story.export_with_last_write(0);
+    assert!((0..20).all(|key| export.contains(&format!("\nold-{key}\r"))), "{export}");
 }

@@ -56,7 +56,7 @@ fn among_three_servers_an_overruled_pair_serves_until_it_is_told_and_its_writes_
     story.restart(0, Kept);
     story.await_ready(0);
     story.assert_all_are_read();
-    let export = story.export(0);
+    let export = story.export_with_last_write(0);
     assert!((0..20).all(|key| export.contains(&format!("\noverruled-{key}\r"))));
 }
 
