@@ -88,6 +88,8 @@ fn a_slow_run_on_one_core_sends_back_nothing_that_another_has_picked() {
         let options = Options { hardware: hardware.clone(), ..on(8) };
         let report = run(&Workload { seed, ..calm.clone() }, &options);
         assert_eq!(report.servers.server_counters["refused_early"], 0, "{report}");
+        // No seed that was tried has had more.
+        assert!(report.servers.refused_after_admission <= 11, "{report}");
     }
 }
 

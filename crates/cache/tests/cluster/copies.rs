@@ -108,13 +108,15 @@ fn mend_while_waiting(server: usize, rotten: &[u8]) {
     File::options().write(true).open(log).unwrap().write_all_at(b"P", at as u64).unwrap();
     wait_until("it is mended", || cluster.server(server).scrub_stats().mended > 0);
     cluster.stop(server);
-    // It was stopped before it had to save that its last writes were committed.
+    // It was stopped before it had to save that its last write was committed.
     let export = Export::read(&cluster.folder(server), Some("test")).unwrap();
     let is_unconfirmed = |gap: &String| gap.contains("had not learnt") || gap.ends_with("doubtful");
     assert!(export.gaps.iter().all(is_unconfirmed), "{:?}", export.gaps);
-    let doubtful = Vec::from_iter(export.doubtful_values());
-    let keys = BTreeMap::from_iter(export.into_values().chain(doubtful));
+    let doubtful = BTreeMap::from_iter(export.doubtful_values());
+    let keys = BTreeMap::from_iter(export.into_values());
+    // The entry of the later write says that this one was saved.
     assert!(keys[&b"key"[..]].bytes == b"precious");
+    assert!(keys.contains_key(&b"later"[..]) || doubtful.contains_key(&b"later"[..]));
     cluster.empty(1 - server);
     cluster.start_all();
     assert!(["key", "later"].iter().all(|key| get(&cluster.session(), key).is_some()));

@@ -94,13 +94,13 @@ impl<'a> Ending<'a> {
 
     /// The pair saves writes alone, and comes back on copies of its disks from before. Nobody
     /// releases a machine that knows of those writes. Returns whether some machine did know.
-    pub(super) fn put_old_disks_back(mut self) -> bool {
+    /// With `sets_back`, the map goes back too.
+    pub(super) fn put_old_disks_back(mut self, sets_back: bool) -> bool {
         let Self { third, pair, .. } = self;
         self.world.clients.writing = true;
         let first = Rc::clone(&self.fleet().home);
         let first_folders =
             Vec::from_iter(self.fleet().machines.iter().map(|it| it.folder.clone()));
-        let sets_back = self.random.random_bool(0.4);
         if sets_back {
             self.change_recorders_unseen();
         }

@@ -70,7 +70,8 @@ fn run(seed: u64) -> [u64; 3] {
     let kind = *[0, 1, 2].choose_weighted(random, |&it| weights[it]).unwrap();
     let ending = Ending::new(&mut world, &mut operator, random);
     let is_tested = match kind {
-        0 => ending.put_old_disks_back(),
+        // A draw here would change the course of the seeds that have failed.
+        0 => ending.put_old_disks_back(seed % 5 < 2),
         1 => ending.overrule(),
         _ => {
             ending.cut_power();
