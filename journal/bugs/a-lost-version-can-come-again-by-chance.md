@@ -1,6 +1,6 @@
 # A lost version can come again by chance
 
-It is fixed for a forced recovery wherever a recorder, etcd or a replica knows how far the lost log came. The rest is open, and cannot be mended.
+It is fixed for a forced recovery wherever a recorder, etcd or a replica knows how far the lost log came. The rest is open. Where every disk and the map go back, the chance can only be made smaller. A forced recovery with no record has an option left to try.
 
 **How it showed.** Two logs begin from one state, and each stores one value. For one of the two million skips that the second's leader can draw, both values have the same version. A `cas` from the lost log then matches.
 
@@ -22,7 +22,7 @@ memcached has the same with no copies: it counts from 1 again at each start.
 
 ## After a forced recovery
 
-`trust` and `found --force` raise the epoch's number in the map, and each epoch skips 2²⁶ versions. So no version comes again unless the lost part had used more: 67 million writes, or 32 to 64 changes of leader in a young shard. The number is memory that the lost log cannot have had, so beyond that a server could do better. These ways cost more than they save, and were not built.
+`trust` and `found --force` raise the epoch's number in the map, and each epoch skips 2²⁶ versions. So no version comes again unless the lost part had used more: 67 million writes, or 32 to 64 changes of leader in a young shard. The number is memory that the lost log cannot have had, so beyond that a server could do better. These ways were not built, except the fifth, which came [later and for another bug](many-epochs-widen-versions.md).
 
 | option | what it costs |
 |---|---|
@@ -39,6 +39,8 @@ memcached has the same with no copies: it counts from 1 again at each start.
 The margin is for the record's lag of a few seconds. A lost log passes it only with 33 million writes, or 16 changes of leader at the very least, after its last record. A whole 2²⁶ was tried on paper first, but would have spent two numbers on every loss, and so 32 bits twice as fast. Numbers are skipped only up to 24,576, which is a loss of over a trillion writes, since later epochs are short.
 
 **Three servers with a map file have no such record.** Take a third replica that dies at noon, and a pair whose disks are destroyed a day later, having saved nothing in one history and two billion writes in the other. All that is left is the same in both. So there no rule is both exact and keeps a log within 32 bits, since two such logs do not fit below 2³² together.
+
+**Left to try.** From format 14 a log need not stay within 32 bits, since meta clients get a version modulo 2³² − 1. So a forced epoch could skip far more there. That would leave text and binary clients no match, and meta clients about one in four billion. It was not built.
 
 **Cost.** `trust` and `found --force` ask every server once more, and fail if one has fallen silent since their survey. A recorder's round has about 15 bytes more for each shard beyond 2²⁵ versions. Writes pay nothing. After a large loss, versions pass 32 bits as soon as the lost log's would have.
 

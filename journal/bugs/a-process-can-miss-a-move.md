@@ -1,6 +1,6 @@
 # A process can miss a move
 
-It is fixed. Among three servers, records that are lost with an etcd are [those of an outage](three-servers-forget-what-only-two-knew.md).
+It is fixed from four servers. Among three, a loss remains as a trade-off: if the former etcd no longer answers, or a move is given up, what was recorded only there is lost, as [in an outage](three-servers-forget-what-only-two-knew.md). Two old disks can then serve without those writes.
 
 **How it showed.** The new etcd needed another CA and login, and servers got their file 8 s after `use-etcd`. One of the three was down. Two old disks then gave old values for all ten keys that were written meanwhile.
 

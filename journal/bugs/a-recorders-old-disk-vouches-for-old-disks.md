@@ -1,6 +1,6 @@
 # A recorder's old disk vouches for old disks
 
-It is fixed where the recorder has not rebooted. The rest is open, and cannot be mended.
+It is fixed where the recorder has not rebooted. The rest is open. It cannot be mended with a map file, or with an etcd that goes back too.
 
 **How it showed.** Among four servers, the third replica was down while a pair saved writes. The pair rebooted on old disks. The recorder restarted on a copy of its folder from the same time, and the shard served old values.
 
@@ -23,6 +23,7 @@ It is fixed where the recorder has not rebooted. The rest is open, and cannot be
 2. s2 dies. At noon the disks of s0, s1 and the recorders are copied. The pair saves more writes, and the power fails. The copies are put back.
 
 Every disk has the same bytes in both, and no memory is left. The first is a power cut beside one server that was down, and must serve. The same holds if one of the recorders is [the newcomer of a move](a-newcomer-leaves-itself-out-of-the-recorders.md), and goes back with a stayer: the first history is then a power cut within the move. It takes three bad disks, and one more for each further recorder that was running.
+Both histories leave etcd out. One that has not gone back could hold a record that tells them apart, so there this is no proof.
 
 **Tests.** `a_recorder_that_knows_its_disk_to_be_old_vouches_for_no_old_pair`. `a_recorder_that_reboots_on_an_old_disk_vouches_for_no_old_pair` is expected to fail.
 

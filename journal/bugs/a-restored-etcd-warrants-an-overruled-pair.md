@@ -1,6 +1,6 @@
 # A restored etcd warrants an overruled pair
 
-It is fixed. Among three servers, [a pair can serve on](a-pair-that-reaches-nobody-serves-on.md) in other ways.
+It is fixed from four servers. Among three, it is fixed for most restored snapshots and copied folders. The rest, under "What is left", is a trade-off with no marked test of its own, and one of the ways in which [a pair can serve on](a-pair-that-reaches-nobody-serves-on.md).
 
 **How it showed.** etcd was restored from a snapshot that was older than a `trust`. The overruled pair reached only etcd, and gave old values and acknowledged writes for about 6 s, until a steward refilled it. If the other stewards had restarted, that had not ended after 25 s.
 
@@ -38,4 +38,4 @@ The first of those replaces `an_etcd_on_an_old_copy_of_its_folder_gives_no_warra
 
 **Cost.** Two more calls and a thread beside each reading for a warrant, and two calls after each of a steward's own. The stamp is written after an election in etcd, and when its log has grown by an eighth.
 If etcd is restored while a shard's third and all its recorders are away, its sound pair stops until one is back, or an operator runs `use-etcd`. A user that may read only the map's one key gets no warrant.
-A sound pair now stops if its third is dead, both are paused for 3 s, and etcd restarts or elects within that pause or the 10 s before it. A full etcd takes no stamp, so there any election since it filled counts. The pair goes on once the third is back, or after `use-etcd`. Each server has one more thread, which wakes four times a second.
+A sound pair now stops if its third is dead, both are paused for 3 s, and etcd restarts or elects within that pause or the 10 s before it. So it does if they pause while etcd is down, and it stays stopped when etcd returns. A full etcd takes no stamp, so there any election since it filled counts. The pair goes on once the third is back, or after `use-etcd`. Each server has one more thread, which wakes four times a second.

@@ -1,6 +1,6 @@
 # An unread write lands after later ones
 
-**Mended from format 14 on, where [such a write counts from the start of its stall, and fails in doubt](../rivals.md).** The tests are `so_does_one_that_lies_in_its_clients_kernel` and `an_unread_write_behind_a_read_alters_no_later_value`. **It is open for a write that lies beyond the 4 MiB that a client's kernel usually holds, or in a socket that is read steadily.** `a_write_that_lies_beyond_what_a_kernel_usually_holds_counts_from_when_it_was_sent` is expected to fail. [Why no bound can cover it](#beyond-4-mib) is at the end. The intake has gone, and what comes before that is of format 13.
+**Mended from format 14 on, where [such a write counts from the start of its stall, and fails in doubt](../rivals.md).** The tests are `so_does_one_that_lies_in_its_clients_kernel` and `an_unread_write_behind_a_read_alters_no_later_value`. **It is open for a write that lies beyond the 4 MiB that a client's kernel usually holds, or in a socket that is read steadily.** `a_write_that_lies_beyond_what_a_kernel_usually_holds_counts_from_when_it_was_sent` is expected to fail. That bound is [a trade-off](#beyond-4-mib). Nothing was tried for a socket that is read steadily, or for a pause of under 200 ms, which is taken for no stall. The intake has gone, and what comes before that is of format 13.
 
 **How it showed.** In an outage, others had filled the backlog. A client sent two `noreply` writes to the dead shard and `set k old noreply` to a live one, in under 128 bytes, and closed. A second later `set k new` was `STORED` through the same gateway. After the outage `k` was `old`.
 
@@ -44,11 +44,13 @@ These were weighed by reasoning, and not built.
 
 ## Beyond 4 MiB
 
-**The fix that failed.** A stall covered all input until its client had caught up, with no bound in bytes. After a pause of 0.5 s, eight loaders with keys of their own then failed 602,267 of 2,000,000 writes on servers of 128 MiB, and with the bound none. A loader that keeps its socket full never catches up, so one pause made all the rest of its load late, and its base was in time forgotten.
+**The fix that failed.** A stall covered all input until its client had caught up, with no bound in bytes. That ended the loss, at a cost that we judged too high. After a pause of 0.5 s, eight loaders with keys of their own then failed 602,267 of 2,000,000 writes on servers of 128 MiB, and with the bound none. A loader that keeps its socket full never catches up, so one pause made all the rest of its load late, and its base was in time forgotten.
 
-**No bound can do for both.** Let a shard remember *n* changes. A gateway is paused, and two of its connections then bring over *n* writes without a gap. The last write is to `k`.
+**Beyond the shard's memory, no rule can do for both.** Let a shard remember *n* changes. A gateway is paused, and two of its connections then bring over *n* writes without a gap. The last write is to `k`.
 
 1. Its client had a large buffer, and sent it before the pause. Another client saved `k` during the pause. It must not run.
 2. Its client sent it just now, and nobody has changed `k`. It is of a load with no rivals, and must run.
 
-The gateway gets the same bytes at the same times. The shard differs only by one change to one key among over *n*, which it cannot always tell, if that was a `delete`. And with a change to `k` in both, the second write is an ordinary later one, which only failing needlessly makes safe. So any rule either loses the first or fails the second, and the bound says where. It is the most that Linux keeps for a client by default.
+The gateway gets the same bytes at the same times. The shard differs only by one change to one key among over *n*, which it cannot always tell, if that was a `delete`. And with a change to `k` in both, the second write is an ordinary later one, which only failing needlessly makes safe. So that far back, any rule either loses the first or fails the second.
+
+**Left to try.** That says nothing for 4 MiB, which is only the most that Linux keeps for a client by default. A stall could cover input until its base is about to be forgotten. That should save more writes, and fail no load that has no rivals. It was not built.

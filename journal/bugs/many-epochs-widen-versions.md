@@ -16,4 +16,4 @@
 
 **Tests.** `a_short_version_names_only_the_value_that_it_was_taken_from` and `only_meta_commands_have_versions_of_32_bits_and_only_from_format_14`. They replace a marked test that wanted the shard's own versions to stay narrow. After 64 forced recoveries the real client had one `cas` stored and the other refused.
 
-**Cost.** A meta client's stale `cas` matches if its key's two versions are an exact multiple of 2³² − 1 apart. That is one conflict in four billion, among those on values that are that many versions old. Once a shard's versions are wide, `gets` and `mg c` show different numbers, and only the former works in a text `cas`.
+**Cost.** A meta client's stale `cas` matches if its key's two versions are an exact multiple of 2³² − 1 apart. That is one conflict in four billion, among those on values that are that many versions old. Once a shard's versions are wide, `gets` and `mg c` show different numbers, and only the former works in a text `cas`. That chance has no marked test. Before format 14 the bug remains, and has none either.

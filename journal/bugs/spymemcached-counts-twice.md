@@ -25,9 +25,10 @@ Eight threads counted for a minute, through ten such stalls and those of a crowd
 
 **Cost.** After a count times out, spymemcached now reconnects in the binary protocol too, which takes it about 2 s. Any other client has one `add` of that key refused for each failed count on its connection, and so may connections that open in the next seconds.
 
-**What is left.** The `add` may go to another gateway, by a load balancer or the client's own list, or to one that has restarted. That one gets the same requests, and finds the same shard, in two histories:
+**What is left is a trade-off.** The `add` may go to another gateway, by a load balancer or the client's own list, or to one that has restarted. While a count leaves no word of its fate in the shard, that one cannot tell two histories apart:
 
 1. The client's count timed out, and ran. Its `add` must fail.
 2. Another client's count ran, and this one begins with an `add`. That must be `NOT_STORED`.
 
-The first gateway cannot leave word in the store, which is what has stalled. It could keep the count open and answer late, but that breaks the promise of an answer within 50 ms for every client, and a long `--timeout-ms` does the same for one gateway. A connection that breaks by itself counts twice on memcached too. `a_count_in_doubt_fails_its_add_at_another_gateway_too` is expected to fail.
+That is no proof, and two ways are left to try. The shard could note that it ran a count after its deadline. Or the first gateway could leave word there when the stall ends, which would serve a client that takes 2 s to come back, and not one that turns elsewhere at once.
+The gateway could also keep the count open and answer late, but that breaks the promise of an answer within 50 ms for every client, and a long `--timeout-ms` does the same for one gateway. A connection that breaks by itself counts twice on memcached too. `a_count_in_doubt_fails_its_add_at_another_gateway_too` is expected to fail.
