@@ -6,7 +6,7 @@
 
 **Cause.** A voter sends each write once more for each copy that pulls from it, and nothing paces that. Pulls have the top rank, so nothing sheds them, and a copy that is behind asks again at once. A copy chooses its voter without regard to which one leads. So the appends to followers queue behind the answers to copies.
 
-**Fix.** A server's voters share a ration of a quarter of its link. An answer to a pull ends where that does, and a copy that lacks entries is told `Later` while it is used up, so it does not ask again at once. A copy that lacks nothing still has its lease renewed. Fills get only what pulls leave. Holders of 0.2.0 know `Later`, so they are bound too.
+**Fix.** A server's voters share a ration of a quarter of its link. An answer to a pull ends where that does, and a copy that lacks entries is told `Later` while it is used up, so it does not ask again at once. A copy that lacks nothing still has its lease renewed. Fills at first got only what pulls left, which [starved them](a-rationed-fill-begins-again.md). Holders of 0.2.0 know `Later`, so they are bound too.
 
 A holder also puts a shard's first voter last. That alone did not pass the test: at a start the leader is the first that can serve, and a copy stayed on such a detour for 2 s. It now leaves the leader after 100 ms.
 

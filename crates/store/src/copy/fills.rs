@@ -117,11 +117,13 @@ impl Fills {
             return encode(if number == 0 { &Part::Later } else { &Part::Refused });
         };
         let Some(sending) = &mut fill.sending else { return encode(&Part::Later) };
-        let answer = encode(&match ration.has_room_for_fill(now) {
-            true => sending.part(want),
-            false => Part::Later,
-        });
-        ration.spend(answer.len() as u64, now);
+        let answer = if ration.has_room_for_fill(now) {
+            let part = encode(&sending.part(want));
+            ration.spend_on_fill(part.len() as u64, now);
+            part
+        } else {
+            encode(&Part::Later)
+        };
         fill.ends_at = now + if sending.has_more() { PATIENCE } else { LAST_PATIENCE };
         answer
     }

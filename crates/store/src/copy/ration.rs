@@ -19,12 +19,14 @@ pub struct Ration {
     means: Means,
     /// By when all that was given would have been sent, at the share's pace.
     paid_at_ns: AtomicU64,
+    /// From when fills have had less than half of the share.
+    fill_due_at_ns: AtomicU64,
 }
 
 impl Ration {
     /// That of a server with these `means`.
     pub fn new(means: Means) -> Self {
-        Self { means, paid_at_ns: AtomicU64::new(0) }
+        Self { means, paid_at_ns: AtomicU64::new(0), fill_due_at_ns: AtomicU64::new(0) }
     }
 
     fn saved(&self, now: Time) -> Duration {
@@ -36,9 +38,21 @@ impl Ration {
         (self.saved(now).as_secs_f64() * self.means.copy_bytes_per_s()) as u64
     }
 
-    /// A fill leaves half of it to pulls, since their copies answer reads meanwhile.
+    /// Fills get what pulls leave, and at least half. One that crawls is swamped by the writes that
+    /// come meanwhile, and begins again.
     pub(super) fn has_room_for_fill(&self, now: Time) -> bool {
-        self.saved(now) > SAVED_MAX / 2
+        self.saved(now) > SAVED_MAX / 2 || self.fill_due_at() <= now
+    }
+
+    fn fill_due_at(&self) -> Time {
+        Time::from_nanos(self.fill_due_at_ns.load(Relaxed))
+    }
+
+    pub(super) fn spend_on_fill(&self, bytes: u64, now: Time) {
+        self.spend(bytes, now);
+        let from = self.fill_due_at().clamp(now.saturating_sub(SAVED_MAX), now);
+        let due_at = from + 2 * self.means.time_for(bytes);
+        self.fill_due_at_ns.store(due_at.as_nanos() as u64, Relaxed);
     }
 
     pub(super) fn spend(&self, bytes: u64, now: Time) {

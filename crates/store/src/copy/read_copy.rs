@@ -22,6 +22,9 @@ const SOUND_LEASE: Duration = FRESHNESS.saturating_sub(Duration::from_millis(100
 const DETOUR: Duration = Duration::from_secs(2);
 /// It goes back sooner from the usual leader, which after a start is only the first to be ready.
 const DETOUR_AT_LEADER: Duration = Duration::from_millis(100);
+/// A copy that a voter's ration has kept behind for so long tries the next, which may have room.
+/// It is well within the time for which that one keeps its entries.
+const PUT_OFF_MAX: Duration = Duration::from_millis(50);
 /// If the voters have all been behind a copy for this long, they have lost what it has.
 const AHEAD_MAX: Duration = Duration::from_secs(2);
 /// Of one copy's entries in a turn, so that one which catches up holds up no other.
@@ -86,6 +89,8 @@ pub(super) struct ReadCopy {
     pub(super) is_pulling: bool,
     /// How many voters it has passed over, and until when.
     detour: (usize, Time),
+    /// When the voter that it pulls from first put it off, unless it has caught up since.
+    put_off_at: Option<Time>,
     /// How many voters in a row have had nothing for it, and since when.
     setbacks: (usize, Time),
     /// Its last rest, and the end of that.
@@ -109,6 +114,7 @@ impl ReadCopy {
             hits_due_at: Time::ZERO,
             is_pulling: false,
             detour,
+            put_off_at: None,
             setbacks,
             rest,
         }
@@ -132,6 +138,7 @@ impl ReadCopy {
     fn pass_over(&mut self, source: u32, now: Time) {
         let place = self.wanted.voters.iter().position(|&voter| voter == source);
         self.detour = (place.map_or(0, |place| place + 1), now + DETOUR);
+        self.put_off_at = None;
     }
 
     /// The epoch and the index of the last entry that it has.
@@ -166,7 +173,12 @@ impl ReadCopy {
         let known = self.wanted.known;
         let is_heeded = |head: &Head| known.is_met_by(head.epoch, head.roster_version);
         let (head, entries) = match pulled {
-            Pulled::Later => return Yield::Nothing,
+            Pulled::Later => {
+                if *self.put_off_at.get_or_insert(now) + PUT_OFF_MAX <= now {
+                    self.pass_over(source, now);
+                }
+                return Yield::Nothing;
+            }
             Pulled::Trimmed(head) if is_heeded(&head) => (head, None),
             Pulled::Entries(head, entries) if is_heeded(&head) => (head, Some(entries)),
             _ => {
@@ -214,6 +226,7 @@ impl ReadCopy {
             self.backlog.push_back(entry);
         }
         (self.goal, self.setbacks) = ((last == goal.0.index).then_some(goal), Default::default());
+        self.put_off_at.take_if(|_| self.goal.is_some());
         match self.goal {
             None => Yield::More,
             Some(_) if last > after => Yield::Entries,

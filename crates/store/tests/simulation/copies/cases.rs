@@ -250,3 +250,46 @@ fn copies_fall_behind_rather_than_take_over_a_quarter_of_a_voters_link() {
     assert!(pulls(&world) - before < u64::from(13 * 500 * seconds), "they ask again at once");
     world.await_copies();
 }
+
+/// Each voter's ration feeds two of the four copies, and with some seeds more prefer the same.
+#[test]
+fn copies_that_one_voter_keeps_behind_turn_to_another() {
+    for seed in 0..6 {
+        let mut world = World::new(1, 3);
+        world.copies = Copies::new(4, seed, true);
+        world.settle();
+        world.await_copies();
+        world.copies.rations.fill_with(|| Ration::new(Means { link_gbit: 0.2, ..super::VOTER }));
+        for ms in 0..3000 {
+            if ms % 4 == 0 {
+                set(&mut world, std::iter::once(0), 10_000);
+            }
+            world.run_ms(1);
+            assert_eq!(world.copies.readable_views(world.now).count(), 4, "seed {seed}, {ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_copy_is_filled_although_pulls_would_use_up_each_voters_ration() {
+    let mut world = World::new(1, 3);
+    world.copies = Copies::new(13, 1, true);
+    world.settle();
+    for key in 0..100 {
+        set(&mut world, std::iter::once(key), 10_000);
+        world.run_ms(4);
+    }
+    world.await_copies();
+    world.copies.rations.fill_with(|| Ration::new(Means { link_gbit: 0.3, ..super::VOTER }));
+    for ms in 0..1500 {
+        if ms == 500 {
+            world.copies.servers[0] = super::CopyServer::new(&mut world.copies.random);
+        }
+        if ms % 4 == 0 {
+            set(&mut world, std::iter::once(0), 10_000);
+        }
+        world.run_ms(1);
+    }
+    let filled_bytes = world.copies.servers[0].holder.counts().filled_bytes;
+    assert!(filled_bytes >= 100 * 10_000, "it got {filled_bytes} bytes");
+}
