@@ -1,6 +1,6 @@
 # The published figures of 0.2.0
 
-[The results](../docs/results.md) give these in short. This entry has every run of `93a2f84c`, and what was learnt about measuring it. Each part ran on a fresh 32-vCPU AMD EPYC guest, and no guest was chosen or dropped. Steal, in %, is in brackets.
+This entry has every run of `93a2f84c`, and what was learnt about measuring it. Each part ran on a fresh 32-vCPU AMD EPYC guest, and no guest was chosen or dropped. Steal, in %, is in brackets.
 
 ## The target
 
@@ -62,7 +62,27 @@ At the measured costs the fleet of 1,000 used 30.8 + 44.8% of its cores, where t
 
 ## Beside earlier versions
 
-All ran on the second guest. The results have the shares in time. These are the other columns.
+All ran on the second guest, with three copies and no bundles. The runs of `faults` lasted 12 s. The first version does not encrypt.
+
+| | first version, `1dfeb4e` | `0d5881fc` | `93a2f84c` | goal |
+|---|---|---|---|---|
+| **One server** | | | | |
+| `steady` at 1,200 pages a second: % in time | 100, 100, 96.08 | 99.95, 99.98, 99.76 | 99.98, 99.99, 99.96 | the SLO: held |
+| its CPU, %; bare UDP takes 35, 36, 37 | 55, 53, 62 | 58, 60, 72 | 62, 61, 74 | the first version's: **missed** |
+| `steady` at 1,600: % in time | 99.99, 99.99, 91.88 | 99.88, 99.93, 99.84 | 99.96, 99.91, 99.97 | the SLO: held in two runs |
+| `peak` at 2,000: % in time | 11, 27, 14 | 68, 74, 84 | 89, 79, 88 | 99.9: **missed** |
+| `hot-cpu`: % in time | 99.2, 99.5, 98.1 | 97.9, 97.0, 98.0 | 97.0, 96.0, 97.7 | 99.9: **missed** |
+| **Eight servers, on `peak`** | | | | |
+| at 1,000: % in time | 99.61, 99.78, 99.50 | 99.96, 99.89, 99.93 | 99.98, 99.88, 99.97 | the SLO: held in two runs |
+| at 1,400: % in time | 98.11, 98.89, 98.66 | 99.90, 99.82, 99.88 | 99.90, 99.90, 99.87 | the SLO: **missed** in all |
+| its median write, ms | 1.4, 1.4, 1.5 | 1.6, 1.8, 1.7 | 1.3, 1.4, 1.2 | |
+| its writes within 2 ms, % | | 75, 64, 69 | 89, 87, 93 | 75: met |
+| **Eight servers, on `faults`** | | | | |
+| % in time | 99.63, 99.93, 99.74 | 99.73, 99.75, 99.74 | 99.86, 99.92, 99.92 | 99: met |
+| the longest that a shard saved no write, ms | 116, 115, 116 | 64, 86, 68 | 23, 23, 34 | 30: met in two runs |
+| CPU, % | 24, 21, 24 | 22, 22, 22 | 25, 26, 25 | |
+
+These are the other columns.
 
 | | `1dfeb4e` | `0d5881fc` | `93a2f84c` |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Where the time goes
 
-The main job is `peak`: 2,000 pages a second for each of 1,000 servers, with 16 copies of each shard. This page is of `2228e3cb`. Times are in µs.
+The main job is `peak`: 2,000 pages a second for each of 1,000 servers, with 16 copies of each shard. The first tables are of `2228e3cb`, and [the last](#after-the-changes) is of `f02c7797`. Times are in µs.
 
 **The full size is simulated.** No 16,000 real cores can be had. So 1,000 servers and 2,000 builders run the real protocol, scheduler and store under a simulated clock, at the costs that a real server showed. One real server, one real builder and a real cluster of eight stand beside it. All real runs are ordinary builds on 32-vCPU AMD EPYC guests.
 
@@ -107,3 +107,40 @@ A profile of a server with three copies, in points of its cores: the kernel's se
 - **Under many writes, rounds wait for rounds.** One takes 2,900, and only two may be under way. About 1,000 of it lies after the third flush, while engines apply entries.
 - **The slowest reads and ranking calls wait at their own builder.** That is 620 to 660 of the 810 to 865 by which they pass the mean. A page holds the link for 300 each way, and pages come at random. On a real builder nearly all late calls are in pile-ups of six pages or more.
 - **The hypervisor outweighs all of these.** The same real server kept 99.92% in time with 0.07% stolen, 99.52% with 1.6%, and 83 to 86% with 6%.
+
+## After the changes
+
+This is `f02c7797`, with [a prompter log](prompt-log.md), [more rounds of writes](many-writes.md) and [a page's writes first](a-page-in-parts.md), on another guest. The stages were not traced again. The simulated run is at that guest's costs, 18.6% in handlers and 26.5% in the transport, which are within a point of the first table's. It includes a change of rig, which hands a page over in parts. The server's and the builder's rows are their median runs of five by calls in time.
+
+| | the floor | half | 90% | 99% | 99.9% | calls in 2 ms, % | handlers, transport and waiting, % |
+|---|---|---|---|---|---|---|---|
+| **1,000 simulated servers** | | | | | | 99.895 | 31.0, 46.9, 22.2 |
+| a page | 700, or 1,070 with a write | 1,535 | | 2,671 | 3,199 | | |
+| a call | 395 | 715 | 999 | 1,455 | 2,015 | | |
+| a write | 1,070 | 1,759 | | 2,687 | 3,151 | 77 | |
+| **one real server,** with all its keys | | | | | | 99.916 | 29.7, 37.2, 33.0 |
+| a call | 168 | 180 | 373 | 651 | 1,863 | | |
+| a write | 650 | 1,575 | | 5,855 | 9,215 | 71 | |
+| **one real builder** | | | | | | 99.992 | 0, 24.4, 75.6 |
+| a call | 395 | 457 | | 1,191 | 1,631 | | |
+| a page, in a sixth run that kept 99.885% | 700 | 895 | | 1,903 | 3,759 | | |
+| **eight real servers,** at 1,400 | | | | | | 99.779 | 20.2, 21.2, 58.5 |
+| a page | | 1,271 | | 4,031 | 6,111 | | |
+| a call | | 571 | 919 | 1,495 | 2,335 | | |
+| a write | 650 | 1,559 | | 3,919 | 5,439 | | |
+| **one real server on `writes`:** a write | 650 | 2,447 | | 6,207 | 8,575 | | 21.2, 40.7, 38.1 |
+
+The guests differ by more than the changes do, so the two tables do not compare the commits. On one guest, in turn, the cluster kept 99.78 and 99.93% before, and 99.87 and 99.92% with most of the changes.
+
+In one more run with a tenth of the keys, the server's log ran for 23% of a CPU and waited for one for 5%, where it had waited 27%. That wait moved to the others: the copies' thread ran for 20% and waited 44%, and each follower's cores ran for 24% and waited 65%. The thread that keeps a CPU awake ran for 74%, and the first table's run had counted none.
+
+### What stands in the way
+
+- **A write at the target still takes 2.4 times its floor,** and three in ten are late. That is 0.07 of the 0.1 points that may be missed. The log now gets a CPU, but a slice's three voters still share three CPUs and one disk.
+- **Single pauses decide a server's run.** Four of five runs missed. Two kept 99.92% in time and missed on pages, with 98.8 and 98.4%. In the others, 471 and 12,348 admitted calls were refused for waiting too long, with only 0.21 and 0.06% stolen. We did not find what stopped those cores.
+- **With three copies the cores are full:** 86 to 91%, of which 56 to 60 points are the transport, at 1.38 calls a send. Bare UDP's transport takes 52.
+- **On `writes` the rig's builders are 87 to 100% busy,** so that rig cannot show what the server would do at twice the rate.
+- **The refill of an emptied server stops writes for about 55 ms** on a disk that eight servers share. We judge that by when the gaps came, and did not trace them.
+- **Against `0d5881fc`,** `hot-cpu` and the cluster's worst service are [worse in each of three pairs](../docs/results.md#against-an-earlier-release). That was not bisected.
+
+The fixes between `2eaeb485` and `2228e3cb` cost nothing that three alternating pairs could show, on `writes`, `faults`, the builder or either slice.
