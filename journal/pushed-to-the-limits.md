@@ -4,7 +4,7 @@
 
 **No answer was wrong in any run.** The rig checks each answer, and on a cluster it reads the written keys back.
 
-**The method.** `peak` ran with one thing changed, on 32-vCPU AMD EPYC guests. The server is a slice in bundles, with 16 copies and a tenth of the keys. The cluster has eight servers of two cores, with three copies. Each row is one run, of 3 s unless it has a surge or a kill. "Before" is `2228e3cb`, and "after" is `4b6f572e`, which has the first changes to the rounds of writes and to the feeding of copies. Steal, in %, is in brackets. In the quiet runs at 2,000 pages a second, the server kept 99.89 to 99.95% of its calls in time, so the target itself is the first limit.
+**The method.** `peak` ran with one thing changed, on 32-vCPU AMD EPYC guests. The server is a slice in bundles, with 16 copies and a tenth of the keys. The cluster has eight servers of two cores, with three copies. Each row is one run, of 3 s unless it has a surge or a kill. "Before" is `2228e3cb`, and "after" is `4b6f572e`, which has the first changes to the rounds of writes and to the feeding of copies. On a slice with 16 copies that build had a fault of its own, which was mended later: its builders were busier, and when the machine was disturbed its copies applied only half of their writes. So its rows of the server may be too low. Steal, in %, is in brackets. In the quiet runs at 2,000 pages a second, the server kept 99.89 to 99.95% of its calls in time, so the target itself is the first limit.
 
 ## The load
 
@@ -74,4 +74,6 @@ This limit came unasked. Of five guests, each lost several percent of its time i
 |---|---|---|---|---|---|---|
 | the server's calls in time, % | 99.92 | 99.52 | 97.8 | 83 | 50 | under 5 |
 
-From 17% on, some runs had calls whose outcome came after 50 ms, at worst 200, which the SLO's fourth point forbids. The callers' own cores were stopped too.
+The run at 2.7 is of `2eaeb485`, and the others are of the build before.
+
+From 13% on, some runs had calls whose outcome came after 50 ms, at worst 200, which the SLO's fourth point forbids. The callers' own cores were stopped too.
