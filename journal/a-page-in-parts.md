@@ -84,4 +84,4 @@ At 2,400 pages a second, and still with the longer lead, 20 ms on the 256 kept 9
 - **It still pays twice for feeding copies.** By calculation that is a twentieth of the transport.
 - **A copy's thread is no cheaper for each write.** A third of its time is in the allocator's slow path, [as before](copy-costs.md#applying-a-write).
 
-With what is kept, the 256 hold 99.909 and 99.916% with two seeds, which is little room. The 1,000 were not run again, for want of CPUs.
+With what is kept, the 256 hold 99.909 and 99.916% with two seeds, which is little room. [The table](where-the-time-goes.md) has the later runs of the 1,000.
