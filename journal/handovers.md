@@ -59,6 +59,6 @@ With the whole fix, 2 seeds of 2,000 failed, on [a new bug](bugs/a-replacement-r
 
 ## What is left
 
-- **A map that is set back** on every server that answers. [Any other now shows](bugs/a-set-back-map-fits-an-old-handover.md).
+- **A map that is set back** on every server that answers, or that is then edited. [Any other now shows](bugs/a-set-back-map-fits-an-old-handover.md).
 - **A recorder that reboots on an old disk.** [One that only restarts now notices](bugs/a-recorders-old-disk-vouches-for-old-disks.md). That includes a newcomer that goes back together with a stayer. Not to count a newcomer's record would stop [the sound shards that it was made to count for](bugs/a-newcomer-leaves-itself-out-of-the-recorders.md).
 - A record still lags, also over the last 3 s of a former recorder's lease.

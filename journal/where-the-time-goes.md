@@ -134,6 +134,23 @@ The guests differ by more than the changes do, so the two tables do not compare 
 
 In one more run with a tenth of the keys, the server's log ran for 23% of a CPU and waited for one for 5%, where it had waited 27%. That wait moved to the others: the copies' thread ran for 20% and waited 44%, and each follower's cores ran for 24% and waited 65%. The thread that keeps a CPU awake ran for 74%, and the first table's run had counted none.
 
+### The two commits in turn
+
+These are four alternating pairs on one more guest, of `2228e3cb` and of `97f39f8f`, which also has [the mended ration](bugs/a-rationed-fill-begins-again.md). Runs last 3 or 4 s, and those of `faults` 20. The earlier commit's first two rounds had 0.2 to 1.0% of steal. The later one's first had up to 0.2%, and 3% on `hot-cpu`. All others had at most 0.1%, so only the last two pairs are even.
+
+| | before | after |
+|---|---|---|
+| the server with 16 copies and a tenth of the keys: % in time | 99.80, 99.88, 99.97, 99.92 | 99.93, 99.98, 99.93, 99.95 |
+| its runs that held the SLO | the last two | the last three |
+| its median write | 2,639, 1,927, 1,319, 1,751 | 1,607, 1,215, 1,583, 1,535 |
+| its median call | 261, 273, 153, 197 | 301, 164, 279, 265 |
+| the cluster of 8 at 1,400: % in time | 99.78, 99.76, 99.92, 99.74 | 99.87, 99.96, 99.93, 99.97 |
+| its median write | 1,647, 1,687, 1,239, 1,519 | 1,375, 1,183, 1,223, 1,199 |
+| `hot-cpu`: % in time | 93.4, 93.7, 95.8, 95.0 | 87.1, 97.8, 96.2, 97.2 |
+| `faults`: the longest gap, ms | 66, 68, 26, 39 | 39, 86, 54, 31 |
+
+So the cluster gains in each pair, and the lone server by no more than its runs differ. Its median call was slower in three pairs, which we have not traced.
+
 ### What stands in the way
 
 - **A write at the target still takes 2.4 times its floor,** and three in ten are late. That is 0.07 of the 0.1 points that may be missed. The log now gets a CPU, but a slice's three voters still share three CPUs and one disk.

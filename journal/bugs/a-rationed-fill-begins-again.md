@@ -16,6 +16,8 @@
 
 So our first guess, that spreading the pulls would leave fills enough, was wrong.
 
+**What is left.** At 20 such writes a second, which need 80 of the rations' 94 MB/s, copies still begin 6 to 8 fills where 2 are needed. A restarted server took up to 10.5 s to be ready, and one over 15, against 1.2 to 1.4 s with no ration. That has no test.
+
 **Tests.** `copies_that_one_voter_keeps_behind_turn_to_another` and `a_copy_is_filled_although_pulls_would_use_up_each_voters_ration`.
 
 **Cost.** A leader feeds copies again once its followers' rations are used up, within its own quarter. Beside that load, the copies of a quiet cache were up to 121 ms behind, against 50 with no ration.

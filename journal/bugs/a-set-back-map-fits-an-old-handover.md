@@ -1,6 +1,6 @@
 # A map that is set back fits an old handover
 
-It is fixed while any server that answers uses the later map, or if the old map lists the later recorders. The rest is open.
+It is fixed while any server that answers uses the later map, or if the old map lists the later recorders, unless the old map is then edited. The rest is open.
 
 **How it showed.** The recorders change, and a pair saves writes that only a later recorder knows of. That one goes down. The pair comes back on old disks, with the map from before the change. A recorder that missed the change still has its [handover](../handovers.md), or the old map does not list the later recorder at all. So the old disks serve.
 
@@ -25,6 +25,11 @@ The first rule went by the version alone at first. A model that wrote none of th
 | Void the handover beside any other panel. | One server that lags would make a large cluster wait for everybody. |
 | Stop for good at a panel that has ended. | An operator who adds a recorder to a file and takes it out again would have an outage at the next power cut. |
 | Count a map without a stamp as a later panel. | 0.2.0 drops the stamp, so a roll back and forward would void every handover. |
+
+**Two gaps that have a fix left to try.** Another such model found both on real processes, and neither has a test yet.
+
+- An edit that changes the old map's recorders draws a new stamp, which no server has seen end, at a version that is not lower. After `drain` or `add`, 40 of 40 keys had old values in 7 runs of 7, though a server with the later map answered. To try: a server is ahead if it has a recorder that the caller's map lacks, or another panel at the same version.
+- Once the old map has been edited past the later one, each side's status says to take the other's map. Doing so at the server with the right map removes the only witness, and gave old values in 4 runs of 4. To try: a server is not ahead by its version if this one has seen its panel end.
 
 **What no server can tell.** Take a recorder r that is added at noon, and two histories in which every server that answers has the map from before noon, and never had another.
 
